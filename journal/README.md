@@ -655,7 +655,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A file that was opened while a write waited got a second inode for good](bug-mount-open-during-a-wait-splits-the-file.md) | Fixed |
 | [A large `RWF_APPEND` overwrote another mount's bytes, if anybody called `stat` meanwhile](bug-mount-synchronous-append-overwrites-other-mounts-bytes.md) | Fixed |
 | [With `--kernel-cache`, a moved directory's name was sometimes never kept again](bug-moved-directorys-name-is-never-kept.md) | Fixed |
-| [A write can get ENOSPC while there is room](bug-no-space-with-room-free.md) | Open |
+| [A write can get ENOSPC while there is room](bug-no-space-with-room-free.md) | Fixed |
 | [A backup kept the wrong records of one follower](bug-operator-backup-keeps-a-followers-wrong-records.md) | Fixed |
 | [A recovery that was forced beside a restored meta became a restore, and set the sound disks aside](bug-operator-forced-recovery-beside-a-restored-meta.md) | Fixed |
 | [A removed store that turned up with given-up data was refused, and told to empty itself](bug-operator-given-up-store-returns-and-is-told-to-empty-itself.md) | Fixed |
@@ -678,7 +678,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
 | [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |
 | [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md) | Fixed |
-| [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Open |
+| [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Fixed |
+| [The writers of one file waited twice as long for ENOSPC](bug-shared-file-stretches-the-wait-for-room.md) | Fixed |
+| [With TLS, a store that restarted while the timeline was down served no reads](bug-restarted-store-needs-the-timeline.md) | Fixed |
 | [A drain of the stores with the last pieces of coded data was accepted](bug-store-drain-of-last-pieces-is-accepted.md) | Fixed |
 | [A drain was accepted, and never ended, if the room was in the wrong failure domains](bug-store-drain-without-room-in-its-domain.md) | Fixed |
 | [After coded data was given up, replacing one more disk left the cluster unhealthy](bug-store-given-up-stripes-stall-later-repairs.md) | Fixed |

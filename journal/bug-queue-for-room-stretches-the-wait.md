@@ -14,7 +14,7 @@ A first version added up the lengths of the others' refused attempts. It counted
 
 **Test** `TestWritesThatQueueForRoomAreRefusedAsSoonAsOneAlone` in `client/room_faults_test.go`. Without the fix its 20 writers still wait after five minutes.
 In a flood after the fix (seed 970111), writes to a mount's own files ended within 94 s. Those to a file that several mounts write took up to 179 s.
-By the code, these hand the file's lease on after each attempt, and wait for it before the next. That is a wait for another writer, and does not count.
+By the code, these hand the file's lease on after each attempt, and wait for it before the next. That is a wait for another writer, and did not count [until later](bug-shared-file-stretches-the-wait-for-room.md).
 
 **Cost** A write gets ENOSPC after 90 s where a longer wait might have found room. So does the rest of a long write after 15 s, as documented.
 

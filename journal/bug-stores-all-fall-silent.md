@@ -24,3 +24,5 @@ In twelve throwaway runs the metas' calls to random stores were dropped and let 
 A store that is full still counts as one with which writes go on, so a silent store does not speak for lack of room. With four stores, one silent and one full, a write gets ENOSPC, as it would if the silent one were dead.
 That is meant: nothing is lost or waits, `status` names both faults, and opening the port cures it (`TestASilentStoreDoesNotSpeakForLackOfRoom`). Counting only groups with room was tried, and that write then succeeded.
 But with three full stores and six that nobody could call, those six spoke and were given the groups, and 15 of 48 files could no longer be read, where all could before.
+
+**Later** That ENOSPC [was fixed](bug-no-space-with-room-free.md), and its test replaced.

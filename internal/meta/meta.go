@@ -138,6 +138,13 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	defer func() { err = errors.Join(err, n.host.Close()) }()
 	n.router.Learn(n.host.Roster())
 	n.serveDiscovery(endpoint)
+	wire.Secret.Handle(endpoint, func(context.Context, *pb.Empty) (*pb.SecretReply, error) {
+		secret := line.Secret()
+		if secret == nil {
+			secret = shards.Secret()
+		}
+		return &pb.SecretReply{Secret: secret}, nil
+	})
 	stop, err := endpoint.Listen(n.Listen)
 	if err != nil {
 		return err

@@ -3,14 +3,30 @@ package store
 import (
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
 // A store knows nothing of files or subtrees. It goes by the proofs that come with
 // a request (see package warrant), and gets the key for them when it joins.
+
+// fetchEarlyKey asks the metas one by one for as long as the store cannot join, since reads need no timeline.
+func (s *store) fetchEarlyKey(ctx context.Context) {
+	for !await(ctx, s.joined, time.Second) && ctx.Err() == nil {
+		for _, meta := range s.router.Cluster().Metas {
+			attempt, cancel := context.WithTimeout(ctx, wire.LongPoll)
+			reply, _ := wire.Secret.Call(attempt, s.node, meta, &pb.Empty{})
+			if cancel(); len(reply.GetSecret()) > 0 {
+				s.earlyKey.Store(warrant.NewKey(reply.Secret))
+				return
+			}
+		}
+	}
+}
 
 // guardRead checks the caller's permit. A site cache shows that of the reader for whom it fetches.
 func (s *store) guardRead(ctx context.Context, version *pb.Version, reader uint64) error {
@@ -18,11 +34,15 @@ func (s *store) guardRead(ctx context.Context, version *pb.Version, reader uint6
 	if wire.Trusted(caller) {
 		return nil
 	}
-	if err := s.awaitJoin(ctx); err != nil {
-		return err
-	}
 	if caller.Role != credential.Cache {
 		reader = caller.FirstSerial()
+	}
+	// A meta's disk may be from before a recovery that changed the secret, so its key refuses nobody.
+	if early := s.earlyKey.Load(); early != nil && !s.hasJoined() && early.Permits(reader, version) {
+		return nil
+	}
+	if err := s.awaitJoin(ctx); err != nil {
+		return err
 	}
 	if !s.key.Permits(reader, version) {
 		return wire.Denied(syscall.EACCES, "no shard has let this credential read the version")

@@ -110,6 +110,8 @@ type store struct {
 	incarnation uint64
 	key         *warrant.Key
 
+	earlyKey atomic.Pointer[warrant.Key] // For reads, until it has joined.
+
 	era      uint64      // In which it has joined.
 	keeping  atomic.Bool // It deletes nothing: see era.go.
 	restores uint64      // What restoresFile holds. Only the loop that joins and reports uses it.
@@ -181,6 +183,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
 	wire.Knock.Handle(s.node, s.answerKnock)
+	wire.ServeCallBack(s.node)
 	wire.Inventory.Handle(s.node, s.inventory)
 	wire.Measure.Handle(s.node, s.measure)
 	wire.Encode.Handle(s.node, s.encode)
@@ -199,11 +202,13 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	defer stop()
 
 	loops.Go(func() error { return s.engine.Run(ctx) })
+	loops.Go(func() error { s.fetchEarlyKey(ctx); return nil })
 	loops.Go(func() error {
 		if err := s.join(ctx, config, dir); err != nil {
 			return err
 		}
 		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
+		loops.Go(func() error { s.compareLoop(ctx, dir); return nil })
 		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.waryLoop, s.awayLoop, s.trashLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
@@ -284,13 +289,17 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	return nil
 }
 
-func (s *store) awaitJoin(ctx context.Context) error {
+func (s *store) hasJoined() bool {
 	select {
 	case <-s.joined:
-		return nil
+		return true
 	default:
+		return false
 	}
-	if !await(ctx, s.joined, wire.LongPoll) {
+}
+
+func (s *store) awaitJoin(ctx context.Context) error {
+	if !s.hasJoined() && !await(ctx, s.joined, wire.LongPoll) {
 		return wire.Unavailable("this store has yet to join the cluster")
 	}
 	return nil

@@ -70,8 +70,10 @@ var (
 	// Leader asks whom a node takes for the leader of the header's group. It
 	// fails with NOT_LEADER unless that is the node itself.
 	Leader = Method[pb.Header, pb.Empty]{ID: 2, Who: Everyone.andCaches()}
-	// CallBack tells a store whether it can be called.
+	// CallBack tells a store whether it can be called. Stores serve it too.
 	CallBack = Method[pb.CallBackRequest, pb.CallBackReply]{ID: 154, Who: Servers}
+	// Secret needs no leader. It lets a store that cannot join check the permits of readers.
+	Secret = Method[pb.Empty, pb.SecretReply]{ID: 159, Who: Servers}
 	// Method 3 passes another call on: see Router.ServeRelay.
 )
 

@@ -201,14 +201,14 @@ func TestASilentStoreSpeaksAgainOnceItIsNeeded(t *testing.T) {
 	}
 }
 
-// Perhaps nobody can call it, and it would be given the full store's groups.
-func TestASilentStoreDoesNotSpeakForLackOfRoom(t *testing.T) {
+// It would be given the full store's groups, and serve them to nobody.
+func TestAStoreThatNobodyCanCallDoesNotSpeakForLackOfRoom(t *testing.T) {
 	t.Parallel()
 	inDepot(t, Options{Stores: 4}, func(d *depot) {
 		fs := d.Connect("render").FS()
 		d.setUp(d.awaitHealth(time.Minute))
 		d.Net.SetHook(func(call simnet.Call) simnet.Fate {
-			return simnet.Fate{DropRequest: slices.Contains(Names(d.Metas), call.From) && call.To == "store0"}
+			return simnet.Fate{DropRequest: call.To == "store0" && call.From != "operator"}
 		})
 		time.Sleep(3 * time.Minute)
 		d.Stores[1].Disk().SetCapacity(1)
@@ -250,5 +250,63 @@ func TestAStoreIsNotNeededWhileAnotherAnswersAtItsAddress(t *testing.T) {
 			t.Errorf("the copy has taken the original's place: incarnation %d has become %d", before, incarnation())
 		}
 		d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
+	})
+}
+
+// cutFromMetas keeps the metas from calling a machine.
+func (d *depot) cutFromMetas(name string) {
+	d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		return simnet.Fate{DropRequest: slices.Contains(Names(d.Metas), call.From) && call.To == name}
+	})
+}
+
+func TestAWriteFindsRoomBesideASilentAndAFullStore(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 4}, func(d *depot) {
+		fs := d.Connect("render").FS()
+		d.setUp(d.awaitHealth(time.Minute))
+		d.cutFromMetas("store0")
+		time.Sleep(3 * time.Minute)
+		d.Stores[1].Disk().SetCapacity(1)
+		time.Sleep(time.Minute)
+		for range 30 { // It must not fall silent again, and be replaced.
+			if err := fs.WriteFile(d.ctx, "/frame", randomBytes(1, 1000)); err != nil {
+				t.Fatalf("three stores have room, and a write gives %v", err)
+			}
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+func TestADiskAndItsCopyDoNotFightWhileTheMetasCanCallNeither(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.setUp(d.awaitHealth(time.Minute))
+		d.Stores[1].Kill()
+		d.cutFromMetas("store0")
+		ctx, cancel := context.WithCancel(d.ctx)
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		disk := d.Stores[0].Disk().Copy()
+		running.Go(func() {
+			_ = store.Run(ctx, store.Config{
+				Network: d.Net.Node("copy"), FS: disk, Dir: "/data", Listen: "copy:7200", Advertise: "store0:7200", Domain: "store0",
+				Metas: Names(d.Metas), Log: d.logger("copy"),
+			})
+		})
+		incarnations := map[uint64]bool{}
+		for range 300 {
+			time.Sleep(time.Second)
+			for _, record := range d.clusterMap().Stores {
+				incarnations[record.Incarnation] = true
+			}
+		}
+		if len(incarnations) > 10 {
+			t.Errorf("in five minutes the two restarted each other %d times", len(incarnations)-3)
+		}
+		writing, stop := context.WithTimeout(d.ctx, time.Minute)
+		defer stop()
+		d.setUp(d.Connect("render").FS().WriteFile(writing, "/frame", randomBytes(1, 1000)))
 	})
 }

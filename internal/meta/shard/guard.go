@@ -15,6 +15,17 @@ import (
 // The proofs that a shard checks and hands out (see package warrant). None of them
 // enters its log. What a caller may touch is in scope.go.
 
+// Secret returns the cluster's, if one of this node's replicas has it at hand. It need not lead.
+func (d *Dispatcher) Secret() (secret []byte) {
+	for _, hosted := range d.shards.Range {
+		s := hosted.(*Service)
+		if s.group.TryView(func(pebble.Reader) { secret = s.machine.secret }); secret != nil {
+			break
+		}
+	}
+	return secret
+}
+
 // key needs the shard to be at position 1 at least, since the secret comes first.
 func (l *leader) key() *warrant.Key {
 	if l.warrants.Load() == nil {

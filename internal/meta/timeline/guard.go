@@ -17,6 +17,14 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
+// Secret returns the cluster's, if this node's replica has it at hand. It need not lead.
+func (s *Service) Secret() (secret []byte) {
+	if s.group != nil {
+		s.group.TryView(func(pebble.Reader) { secret = s.machine.secret })
+	}
+	return secret
+}
+
 // adoptSecret gives a new cluster its secret, before anybody is served.
 func (l *leader) adoptSecret() error {
 	stored := func() (secret []byte) {

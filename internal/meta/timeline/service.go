@@ -54,7 +54,7 @@ type Service struct {
 // Serve makes the router's node answer calls to the timeline.
 func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	s := &Service{config: config, router: router, log: log}
-	wire.CallBack.Handle(router.Node, s.callBack)
+	wire.ServeCallBack(router.Node)
 	handle(s, wire.OpenSession, (*leader).openSession)
 	handle(s, wire.EndSession, (*leader).leave)
 	handle(s, wire.Heartbeat, (*leader).heartbeat)

@@ -136,21 +136,6 @@ func (l *leader) inheritedRemovedID(request *pb.JoinRequest) (inherited bool) {
 	return inherited
 }
 
-// callBack tries more than once, since a connection may be left from the store's last run.
-func (s *Service) callBack(ctx context.Context, request *pb.CallBackRequest) (*pb.CallBackReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, wire.KnockFor)
-	defer cancel()
-	for backoff := (wire.Backoff{}); ; {
-		_, err := wire.Knock.Call(ctx, s.router.Node, request.Address, request)
-		if err == nil {
-			return &pb.CallBackReply{}, nil
-		}
-		if !wire.Passing(err) || backoff.Wait(ctx) != nil {
-			return &pb.CallBackReply{Failure: err.Error()}, nil
-		}
-	}
-}
-
 func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
 	l.credentials.note(ctx)
 	var address string

@@ -78,3 +78,23 @@ func TestARebuildGivesOutNoBlobIdThatAnUnreadRecordNames(t *testing.T) {
 		r.checkWhole()
 	})
 }
+
+func TestARebuildJoinsNoRecordToABlobIdThatAnEarlyReleaseRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 5000
+		r := newRig(t, vfs.NewMem(), "", 16<<20)
+		dropped := r.repairDuringASideCompaction(size)
+		r.drop(dropped)
+		r.idle(10 * time.Second)
+		r.loseIndex()
+		must(t, r.update(func(*change) { r.head.next = placeAt(2, r.segments[2].end) })) // Where that release's rebuild left it.
+		r.close()
+		r.open()
+		r.create(size)
+		r.loseIndex()
+		if _, err := r.Read(dropped, Range{0, size}); !errors.Is(err, ErrAbsent) {
+			t.Fatalf("a version whose bytes are gone was read, with another's: %v", err)
+		}
+		r.checkWhole()
+	})
+}

@@ -125,6 +125,21 @@ func (e *Engine) Read(id ID, r Range) (*Piece, error) {
 	return piece, nil
 }
 
+// Borrows reports whether a version has bytes that another one brought.
+func (e *Engine) Borrows(id ID) bool {
+	v, err := e.view(id, Range{0, realm.ObjectSize})
+	if err != nil {
+		return false
+	}
+	defer v.close()
+	for _, b := range v.blobs {
+		if b.origin != id {
+			return true
+		}
+	}
+	return false
+}
+
 // Pass is one round of checks. It remembers the shared blocks that it has found
 // sound, so that a thousand clones do not cost a thousand reads. The zero value
 // is ready.

@@ -92,7 +92,7 @@ func (e *Engine) rebuild() error {
 		}
 	}
 	for _, id := range ids {
-		err := e.walk(placeAt(id, 0), false, func(c *change, f found) { c.enterVersion(f.record, f.blobID(f.at), unsound) })
+		err := e.walk(placeAt(id, 0), false, func(c *change, f found) { c.enterVersion(f, unsound) })
 		if err != nil {
 			return err
 		}
@@ -145,11 +145,14 @@ func (c *change) holdBlob(f found, unsound map[blobID]bool) {
 
 // enterVersion takes the latest description of a version whose blobs are all there,
 // unless an earlier one has sounder blobs.
-func (c *change) enterVersion(r *record, own blobID, unsound map[blobID]bool) {
+func (c *change) enterVersion(f found, unsound map[blobID]bool) {
+	r := f.record
 	if r.layout == nil {
 		return
 	}
-	r.layout.own(own)
+	if r.layout.own(f.blobID(f.at)); c.namesRepeatedID(f) {
+		return
+	}
 	r.layout.marks = 0
 	if slices.ContainsFunc(r.layout.extents, func(x extent) bool { return unsound[x.blob] }) {
 		if old := c.version(r.id); old != nil && old.marks&markDamaged == 0 {
@@ -160,6 +163,17 @@ func (c *change) enterVersion(r *record, own blobID, unsound map[blobID]bool) {
 	if r.layout.complete(c.blob) {
 		c.enter(r.id, r.layout)
 	}
+}
+
+// namesRepeatedID is for the disks of early releases, whose rebuilds skipped no numbers. A record names blobs that
+// are later than itself only after a repair of its version, and the latest is then that repair's.
+func (c *change) namesRepeatedID(f found) bool {
+	var latest blobID
+	for _, x := range f.layout.extents {
+		latest = max(latest, x.blob)
+	}
+	b := c.blob(latest)
+	return place(latest) > f.at && b != nil && b.origin != f.id
 }
 
 // letGoOfBlobs takes away the users that holdBlob gave to the blobs of a segment.

@@ -75,7 +75,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type OpenSessionRequest struct {
@@ -1712,7 +1712,7 @@ func (x *AcceptRecoveryRequest) GetKeepBackups() bool {
 	return false
 }
 
-// CallBack has a meta node knock at a store's address. Only the process with that nonce answers a knock.
+// CallBack has a server knock at a store's address. Only the process with that nonce answers a knock.
 type CallBackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1809,6 +1809,50 @@ func (x *CallBackReply) GetFailure() string {
 	return ""
 }
 
+type SecretReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's. It is empty if none of the node's replicas has it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecretReply) Reset() {
+	*x = SecretReply{}
+	mi := &file_timeline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecretReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecretReply) ProtoMessage() {}
+
+func (x *SecretReply) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecretReply.ProtoReflect.Descriptor instead.
+func (*SecretReply) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SecretReply) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // A meta node reports every wire.HeartbeatEvery.
 type MetaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1829,7 +1873,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1885,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1898,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1945,7 +1989,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2001,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2014,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -2011,7 +2055,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2067,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2080,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{24}
+	return file_timeline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -2134,7 +2178,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2190,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2203,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25}
+	return file_timeline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -2217,7 +2261,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2273,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2286,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{26}
+	return file_timeline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -2282,7 +2326,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2338,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2351,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{27}
+	return file_timeline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -2330,7 +2374,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2386,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2454,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2466,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2710,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\")\n" +
 	"\rCallBackReply\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\tR\afailure\"\xc2\x02\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"%\n" +
+	"\vSecretReply\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xc2\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2729,7 +2775,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2754,65 +2800,66 @@ var file_timeline_proto_goTypes = []any{
 	(*AcceptRecoveryRequest)(nil),  // 20: realmfs.AcceptRecoveryRequest
 	(*CallBackRequest)(nil),        // 21: realmfs.CallBackRequest
 	(*CallBackReply)(nil),          // 22: realmfs.CallBackReply
-	(*MetaReport)(nil),             // 23: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 24: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 25: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 26: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 27: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
-	(*Program)(nil),                // 31: realmfs.Program
-	(*Activity)(nil),               // 32: realmfs.Activity
-	(*MapChange)(nil),              // 33: realmfs.MapChange
-	(*Cluster)(nil),                // 34: realmfs.Cluster
-	(*Snapshot)(nil),               // 35: realmfs.Snapshot
-	(*LogPoint)(nil),               // 36: realmfs.LogPoint
-	(*Recovery)(nil),               // 37: realmfs.Recovery
-	(*Backups)(nil),                // 38: realmfs.Backups
-	(*StoreStatus)(nil),            // 39: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 40: realmfs.ExpiringCredential
-	(*UnreachableStore)(nil),       // 41: realmfs.UnreachableStore
-	(*Seat)(nil),                   // 42: realmfs.Seat
-	(*Session)(nil),                // 43: realmfs.Session
+	(*SecretReply)(nil),            // 23: realmfs.SecretReply
+	(*MetaReport)(nil),             // 24: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 25: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 26: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 27: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 28: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 29: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 30: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 31: realmfs.TimelineStatus.Restore
+	(*Program)(nil),                // 32: realmfs.Program
+	(*Activity)(nil),               // 33: realmfs.Activity
+	(*MapChange)(nil),              // 34: realmfs.MapChange
+	(*Cluster)(nil),                // 35: realmfs.Cluster
+	(*Snapshot)(nil),               // 36: realmfs.Snapshot
+	(*LogPoint)(nil),               // 37: realmfs.LogPoint
+	(*Recovery)(nil),               // 38: realmfs.Recovery
+	(*Backups)(nil),                // 39: realmfs.Backups
+	(*StoreStatus)(nil),            // 40: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 41: realmfs.ExpiringCredential
+	(*UnreachableStore)(nil),       // 42: realmfs.UnreachableStore
+	(*Seat)(nil),                   // 43: realmfs.Seat
+	(*Session)(nil),                // 44: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	31, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
-	32, // 1: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
-	33, // 2: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	34, // 3: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	29, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	32, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
+	33, // 1: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
+	34, // 2: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	35, // 3: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	30, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	10, // 5: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	35, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	36, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	10, // 7: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	35, // 8: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	35, // 9: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	36, // 10: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	33, // 11: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	34, // 12: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	37, // 13: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	36, // 14: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	38, // 15: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	39, // 16: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	36, // 17: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	33, // 18: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	34, // 19: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	37, // 20: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	36, // 21: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	38, // 22: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	36, // 23: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	33, // 24: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	40, // 25: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 26: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	41, // 27: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
-	37, // 28: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 29: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	38, // 30: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	31, // 31: realmfs.MetaReport.program:type_name -> realmfs.Program
-	34, // 32: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	42, // 33: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	36, // 8: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	36, // 9: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	37, // 10: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	34, // 11: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	35, // 12: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	38, // 13: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	37, // 14: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	39, // 15: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	40, // 16: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	37, // 17: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	34, // 18: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	35, // 19: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	38, // 20: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	37, // 21: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	39, // 22: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	37, // 23: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	34, // 24: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	41, // 25: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	31, // 26: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	42, // 27: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	38, // 28: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 29: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	39, // 30: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 31: realmfs.MetaReport.program:type_name -> realmfs.Program
+	35, // 32: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	43, // 33: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
 	0,  // 34: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	43, // 35: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	44, // 35: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -2831,7 +2878,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[9].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[24].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[25].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2843,7 +2890,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
