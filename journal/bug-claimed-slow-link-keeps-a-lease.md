@@ -1,4 +1,4 @@
-# A client that claims a slow link keeps a file from its next writer
+# A client that claims a slow link keeps a file from its next writer for 30 minutes
 
 **State** Open. No fix is possible.
 
@@ -18,7 +18,7 @@ By bytes on the sockets, it would catch only a holder that sends nothing, and on
 **Test** `TestAHolderThatOnlyClaimsToBeSendingLosesItsLease` and `TestAHolderThatSlowsItsOwnLinkLosesItsLease` in `internal/lab/hostile/recalls_test.go` are expected to fail. The second has the real client, and keeps the next writer for 87 s.
 It does what `TestAClientThatIsSendingOverASlowLinkIsNotFencedByARecall` in `client` does, which demands that the holder loses nothing.
 
-**Known issue** A client on a slow link, or a hostile one that claims to be, can keep a file from its next writer for as long as it says so: [a limit lost honest writes](bug-very-slow-link-is-fenced.md). `realmfs clients fence` ends the wait.
+**Known issue** A client on a slow link, or a hostile one that claims to be, can keep a file from its next writer for up to 30 minutes. `realmfs clients fence` ends the wait.
 
 **Attack** A second reader agrees, from the code (`shard/open_files.go`, `shard/leases.go`, `client/poll.go`). A link can slow down after the writes were accepted, so no bound on the log helps, and P5 allows a fence only for a client that cannot be reached.
 Only those who need the file's lease wait. A snapshot asks no client, `--flush` waits only for as long as its caller says, and a reader sees what is committed.

@@ -1,6 +1,6 @@
 # A mount on a very slow link is fenced after 30 minutes
 
-**State** Fixed.
+**State** Open.
 
 **Found by** the author of [an earlier fix](bug-recall-fences-a-mount-on-a-slow-link.md) (a model), who left it as a cost.
 
@@ -8,10 +8,7 @@
 
 **Cause** A holder's word that it is sending counted for 30 minutes.
 
-**Fix** It counts for as long as the holder polls and says so. Any limit fences some honest link. Bounding the log by the link's speed does not help a link that slows down after the writes were accepted.
-A limit on the time between commits would only lower the speed at which it happens.
+**Fix** Dropping the limit cured it, and was undone: S13 promises the next writer that bound.
+Admitting no more into the log than the link's measured speed can send has not been tried. It would not help a link that slows down after the writes were accepted.
 
-**Test** `TestASlowLinkSparesAHolderForAsLongAsItAttends` in `internal/meta/shard`, which used to demand the fence. The case above passed with the fix, but takes 46 s, and is not kept.
-
-**Cost** S13 no longer bounds the next writer's wait behind a slow link. [It and B12 cannot both hold](bug-claimed-slow-link-keeps-a-lease.md).
-A hostile holder keeps a file that it may write anyway until `realmfs clients fence`, where it had to take it again every 30 minutes.
+**Test** `TestAClientOnAVerySlowLinkLosesNoWriteToARecall` in `client`, marked as expected to fail.

@@ -22,6 +22,8 @@ const (
 	idleLimit = wire.FenceAfter + wire.LongPoll + time.Second
 	// recallLimit has a second's slack for a client that wakes just in time.
 	recallLimit = wire.FenceAfter + time.Second
+	// sendingLimit is how long a holder's word counts that its link is to blame. It lets 64 MiB through at 40 KiB/s.
+	sendingLimit = 30 * time.Minute
 
 	// A snapshot's context reaches all of its writers within 0.7 s.
 	minPushes     = 8
@@ -71,6 +73,7 @@ type guest struct {
 type recall struct {
 	holder realm.Session
 	ticks  int
+	spared int // Ticks that have not counted, since the holder was sending.
 }
 
 // newGuests starts from nothing, so no orphan goes until every session has said
@@ -477,7 +480,7 @@ func (g *guests) tendGuest(m *Machine, s *guest) {
 
 // tend counts a tick, and returns the sessions that have ignored a recall for too long.
 // An outage excuses all, and a missing store those that attend. Time for which a holder says that it is
-// held up does not count, without limit: a link can be slower than any, and a fence would lose accepted writes.
+// held up does not count, up to sendingLimit. Nor does it beyond that while a store is down, which may have the only copy of a base.
 func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm.Session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -487,10 +490,13 @@ func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm
 	maps.DeleteFunc(g.spills, func(_ uint64, spilled *spill) bool { return spilled.age() })
 	excused := len(g.recalls) > 0 && outage()
 	hindered := len(g.recalls) > 0 && degraded()
+	storeDown := len(g.recalls) > 0 && slices.ContainsFunc(m.cluster.GroupsAndColumns(), m.cluster.Degraded)
 	for ino, recall := range g.recalls {
 		holder := g.sessions[recall.holder]
 		attends := holder.attends()
-		if !attends || !holder.sending {
+		if attends && holder.sending && (storeDown || recall.spared < ticksIn(sendingLimit)) {
+			recall.spared++
+		} else {
 			recall.ticks++
 		}
 		switch {

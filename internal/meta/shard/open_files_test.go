@@ -40,9 +40,9 @@ func TestAMissingStoreExcusesOnlyAHolderThatAttends(t *testing.T) {
 	}
 }
 
-func TestASlowLinkSparesAHolderForAsLongAsItAttends(t *testing.T) {
+func TestASlowLinkSparesOnlyAHolderThatAttendsAndNotForEver(t *testing.T) {
 	for _, c := range []struct{ attendsFor, fencedBy time.Duration }{
-		{0, recallLimit + 2*wire.LongPoll}, {2 * time.Hour, 2*time.Hour + recallLimit + 2*wire.LongPoll},
+		{0, recallLimit + 2*wire.LongPoll}, {2 * sendingLimit, sendingLimit + recallLimit + time.Second},
 	} {
 		w := newWorld(t)
 		w.writing("f")
@@ -59,5 +59,29 @@ func TestASlowLinkSparesAHolderForAsLongAsItAttends(t *testing.T) {
 		if ticks > ticksIn(c.fencedBy) || ticks < ticksIn(c.fencedBy-2*time.Second) {
 			t.Errorf("%+v: it took %d ticks, want nearly %d", c, ticks, ticksIn(c.fencedBy))
 		}
+	}
+}
+
+func TestAHolderThatIsHeldUpIsSparedWhileAStoreIsDown(t *testing.T) {
+	w := newWorld(t)
+	w.writing("f")
+	m, never := w.shards[1], func() bool { return false }
+	g, whole := newGuests(m), m.cluster
+	g.recall(w.ino("f"), realm.Session(w.session))
+	fencedWithin := func(wait time.Duration) bool {
+		for range ticksIn(wait) {
+			g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true, Sending: true}, func() {})
+			if len(g.tend(m, never, never)) > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	m.cluster = whole.With(&pb.MapChange{Position: uint64(whole.Position) + 1, Stores: []*pb.Store{{Id: 1, Down: true}}})
+	if fencedWithin(2 * sendingLimit) {
+		t.Error("it was fenced while a store was down")
+	}
+	if m.cluster = whole; fencedWithin(wire.FenceAfter) || !fencedWithin(wire.FenceAfter) {
+		t.Errorf("it did not get about %v from the store's return", wire.FenceAfter)
 	}
 }
