@@ -4,7 +4,6 @@ package client_test
 
 import (
 	"context"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,15 +18,16 @@ func TestAClientOnAVerySlowLinkLosesNoWriteToARecall(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 			defer cancel()
-			cluster := sim.Start(t, sim.Options{Metas: 1, Shards: 1, Stores: 3})
+			cluster := sim.Start(t, sim.Options{Metas: 1, Shards: 1, Stores: 3, DirtyBytes: 64 * mib})
 			w := &world{cluster, t, ctx, cluster.Connect("a"), cluster.Connect("b")}
+			f := w.open(w.a, "frame", create)
 			w.Net.Throttle("a", 8<<10)
-			w.save(w.a, "frame", noise(1, mib/4))
-			f := w.open(w.a, "frame", os.O_RDWR)
 			for i := range 20 {
 				w.ok(second(f.WriteAt(ctx, noise(2, mib), int64(i)*mib)))
 			}
+			asked := time.Now()
 			w.save(w.b, "frame", []byte("b"))
+			t.Logf("the next writer waited for %v", time.Since(asked))
 			if err := f.Close(ctx); err != nil {
 				t.Errorf("the slow client's writes are lost: %v", err)
 			}

@@ -24,7 +24,6 @@ func TestSixMetasOutlastARestartBesideADeadOne(t *testing.T) {
 	})
 }
 
-
 func TestANewMountJoinsNoLeftoverThatAloneAnswers(t *testing.T) {
 	known.Bug(t, "new-mount-joins-another-cluster", func(t *testing.T) {
 		inDepot(t, Options{Stores: 3}, func(d *depot) {
