@@ -72,6 +72,7 @@ type File struct {
 	streamSince     time.Time         // When those came to be more than streamBytes.
 	toldKernel      time.Time         // When a Flush or a write-back last failed.
 	unlocks         []*writelog.Entry // Those that its close has logged.
+	editing         editing
 	reads           reader.Pattern
 	mirror          *Mirror
 	waited          time.Duration // In opening and confirming.
@@ -345,6 +346,7 @@ func (f *File) Flush(ctx context.Context) error {
 }
 
 func (f *File) flushLocked(ctx context.Context) error {
+	f.inode.unclosed = f.inode.unclosed && !f.writable
 	if err := f.checkSurelyLocked(ctx); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
 		return err
 	}

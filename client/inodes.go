@@ -25,6 +25,7 @@ type inode struct {
 	overtaken  uint64   // Writers that were opened before this position have failed. See overtake.
 	unfinished bool     // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
 	abandoning int      // The calls of File.Abandon that are under way.
+	unclosed   bool     // No writer has called close(2) since this client's last change.
 	restarts   uint64   // How often this client has emptied it.
 	marking    *error   // Where the request for a mark that is under way leaves its error.
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
@@ -73,7 +74,7 @@ func (c *Client) attr(n *inode) Attr {
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: version.era + r.Generation, Writing: c.isUnfinished(n), Expires: n.Expiry(),
 		ACL: ACL(r.AccessAcl), version: version,
-		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, WrittenIndex: r.WrittenIndex, removals: Removals{r.Removals, r.RemovedIndex},
+		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, WrittenIndex: r.WrittenIndex, removals: Removals{r.Removals, r.RemovedIndex, r.PreviousIndex},
 	}
 	for _, ch := range n.changes {
 		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)

@@ -107,7 +107,7 @@ func (p *PendingWrite) logLocked(ctx context.Context) error {
 	ch.DropPrivileges(privilegesToDrop(ctx))
 	f.client.noteGap(ch, was, p.offset)
 	ch.Mapped = ch.Mapped || w.WriteBack
-	f.noteChangeLocked(s, was)
+	f.noteChangeLocked(s, ch, was, edit{from: p.offset, to: p.offset + uint64(len(w.Data))})
 	f.countWriteLocked(len(w.Data))
 	f.client.splitWrites.Store(int64(s.log.SplitWrites()))
 	s.log.CutIfLong()

@@ -91,5 +91,5 @@ func (p *punch) log(ctx context.Context, a *admission) {
 	if p.from < holeEnd {
 		s.log.Punch(n, f, oplog.Hole{From: p.from, To: holeEnd})
 	}
-	f.logSizeLocked(ctx, s, a.sizeAfter(was))
+	f.logSizeLocked(ctx, s, a.sizeAfter(was), edit{from: p.from, to: p.to})
 }

@@ -31,12 +31,17 @@ type Snapshot struct {
 	Remains   bool   `json:",omitzero"` // A forced recovery has found a part of it lost.
 	Origin    uint64 `json:",omitzero"` // See SnapshotOptions,
 	Reserves  bool   `json:",omitzero"` // for this too.
+	// Withheld says that the credential's subtrees hide it, and that only its Sequence is given. See PastAfter.
+	Withheld bool `json:",omitzero"`
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
 }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
+	if snapshot.GetSequence() != 0 && snapshot.GetDir() == 0 {
+		return Snapshot{Sequence: snapshot.Sequence, Withheld: true}
+	}
 	name := string(snapshot.GetName())
 	if snapshot.GetDir() != from {
 		name = fmt.Sprintf("_%s_%d", name, snapshot.GetDir())
@@ -201,6 +206,12 @@ func (c *Client) SnapshotsAfter(ctx context.Context, dir Node, after uint64, lim
 // OwnSnapshotsAfter is SnapshotsAfter for those that were taken of the directory itself.
 func (c *Client) OwnSnapshotsAfter(ctx context.Context, dir Node, after uint64, limit int) (page []Snapshot, more bool, err error) {
 	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{Own: true, After: after, Limit: uint32(limit)})
+}
+
+// PastAfter is SnapshotsAfter for a caller that must miss none, so it also gives those that are Withheld. One who
+// knows the snapshots of the parent names its inode, and is spared those in which the directory lay there.
+func (c *Client) PastAfter(ctx context.Context, dir Node, parent, after uint64, limit int) (page []Snapshot, more bool, err error) {
+	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{WithWithheld: true, BesidesIn: parent, After: after, Limit: uint32(limit)})
 }
 
 // SnapshotBySequence returns a snapshot if it holds a live directory, and otherwise gives ENOENT.

@@ -122,8 +122,9 @@ func (f *File) write(ctx context.Context, w Write) (offset int64, err error) {
 }
 
 // noteChangeLocked follows the handle's logging of a change to a file that had the given size.
-func (f *File) noteChangeLocked(s *session, was uint64) {
+func (f *File) noteChangeLocked(s *session, ch *writelog.Change, was uint64, what edit) {
 	n := f.inode
+	f.describeLocked(ch, was, what)
 	f.writes++
 	if n.size() == 0 {
 		n.restarts++
@@ -155,17 +156,17 @@ func (f *File) resizeLocked(ctx context.Context, size uint64, mayShorten bool) e
 	change := admission{file: f, write: &Write{}, sizeAfter: func(uint64) uint64 { return size }}
 	err := change.await(ctx, toResize)
 	if err == nil && (mayShorten || size > f.inode.size()) {
-		f.logSizeLocked(ctx, change.session, size)
+		f.logSizeLocked(ctx, change.session, size, edit{from: size, truncates: true})
 	}
 	return f.endResizeLocked(ctx, &change, err)
 }
 
-func (f *File) logSizeLocked(ctx context.Context, s *session, size uint64) {
+func (f *File) logSizeLocked(ctx context.Context, s *session, size uint64, what edit) {
 	was := f.inode.size()
 	ch := s.log.Truncate(f.inode, f, size)
 	ch.DropPrivileges(privilegesToDrop(ctx))
 	f.client.noteGap(ch, was, size)
-	f.noteChangeLocked(s, was)
+	f.noteChangeLocked(s, ch, was, what)
 	s.log.CutIfLong()
 }
 

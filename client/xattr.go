@@ -41,7 +41,7 @@ func (c *Client) GetXattr(ctx context.Context, node Node, name string, fresh Fre
 // InheritedXattr returns an extended attribute of a directory, or else of the nearest
 // ancestor that has it, or else nil. Given a snapshot that holds the directory, it looks
 // there first. A snapshot does not hold the ancestors of its own directory, so for those
-// it gives what they have now. Ancestors that the credential hides count as having none.
+// it gives what they have now. Ancestors outside the credential's subtrees show only the rules for frames.
 func (c *Client) InheritedXattr(ctx context.Context, dir Node, snapshot Snapshot, name string) ([]byte, error) {
 	return c.nearestXattr(ctx, dir, snapshot, name, true)
 }

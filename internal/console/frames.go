@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"sync"
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
@@ -27,12 +28,15 @@ func survey(ctx context.Context, s subject) (*frames.Report, error) {
 type snapshotTree struct {
 	ctx      context.Context
 	snapshot subject
-	// The directories and symbolic links that List has come across, by path.
-	dirs, links map[string]client.Node
+	// The directories and symbolic links that it has come across, by path. Concurrent reads add directories.
+	dirs  *sync.Map
+	links map[string]client.Node
 }
 
 func newSnapshotTree(ctx context.Context, s subject) snapshotTree {
-	return snapshotTree{ctx, s, map[string]client.Node{".": {Snapshot: s.Sequence, Ino: s.dir.Ino}}, map[string]client.Node{}}
+	t := snapshotTree{ctx, s, &sync.Map{}, map[string]client.Node{}}
+	t.dirs.Store(".", client.Node{Snapshot: s.Sequence, Ino: s.dir.Ino})
+	return t
 }
 
 func (t snapshotTree) List(dir, after string) (frames.Page, error) {
@@ -48,7 +52,7 @@ func (t snapshotTree) List(dir, after string) (frames.Page, error) {
 		if e.Attr == nil { // The snapshot has been deleted.
 			return frames.Page{}, syscall.ESTALE
 		} else if e.Node.IsDir() {
-			t.dirs[path.Join(dir, e.Name)] = e.Node
+			t.dirs.Store(path.Join(dir, e.Name), e.Node)
 		} else if e.Type == syscall.S_IFLNK {
 			t.links[path.Join(dir, e.Name)] = e.Node
 		}
@@ -58,8 +62,8 @@ func (t snapshotTree) List(dir, after string) (frames.Page, error) {
 
 // dir looks up a directory, unless List has come across it.
 func (t snapshotTree) dir(p string) (client.Node, error) {
-	if node, ok := t.dirs[p]; ok {
-		return node, nil
+	if node, ok := t.dirs.Load(p); ok {
+		return node.(client.Node), nil
 	}
 	parent, err := t.dir(path.Dir(p))
 	if err != nil {
@@ -67,19 +71,19 @@ func (t snapshotTree) dir(p string) (client.Node, error) {
 	}
 	attr, err := t.snapshot.Lookup(t.ctx, client.Place{Dir: parent, Name: path.Base(p)})
 	if err == nil {
-		t.dirs[p] = attr.Node
+		t.dirs.Store(p, attr.Node)
 	}
 	return attr.Node, err
 }
 
-func (t snapshotTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot, err error) {
-	then, list := t.snapshot, t.snapshot.SnapshotsAfter
+func (t snapshotTree) Earlier(dir string, ino, parent uint64) (earlier []frames.Snapshot, err error) {
+	then := t.snapshot
 	if dir != "." {
-		then.dir, list = client.Node{Ino: ino}, t.snapshot.OwnSnapshotsAfter
+		then.dir = client.Node{Ino: ino}
 	}
 	for after, more := uint64(0), true; more; {
 		var page []client.Snapshot
-		if page, more, err = list(t.ctx, then.dir, after, 0); dir != "." && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
+		if page, more, err = then.PastAfter(t.ctx, then.dir, parent, after, 0); dir != "." && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
 			return nil, nil // It has been removed since, which a directory with snapshots cannot be.
 		} else if err != nil {
 			return nil, err
@@ -91,6 +95,15 @@ func (t snapshotTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot
 		}
 	}
 	return earlier, nil
+}
+
+func (t snapshotTree) Parent() (frames.Tree, string, error) {
+	place, err := t.snapshot.PlaceOf(t.ctx, t.snapshot.dir)
+	if place.Name == "" || err != nil {
+		return nil, "", err
+	}
+	t.snapshot.dir = place.Dir
+	return newSnapshotTree(t.ctx, t.snapshot), place.Name, nil
 }
 
 func (t snapshotTree) KeptRange() (string, error) {
@@ -122,15 +135,21 @@ func (t snapshotTree) Target(p string) (string, error) {
 	return t.snapshot.Readlink(t.ctx, link)
 }
 
-func (t snapshotTree) Read(p string, use func(frames.File) error) error {
-	open := func(options client.OpenOptions) (*client.File, error) {
-		return t.snapshot.Open(t.ctx, client.Place{Dir: t.dirs[path.Dir(p)], Name: path.Base(p)}, options)
+func (t snapshotTree) open(p string, options client.OpenOptions) (*client.File, error) {
+	dir, err := t.dir(path.Dir(p))
+	if err != nil {
+		return nil, err
 	}
+	return t.snapshot.Open(t.ctx, client.Place{Dir: dir, Name: path.Base(p)}, options)
+}
+
+func (t snapshotTree) Read(p string, use func(frames.File) error) error {
+	open := func(options client.OpenOptions) (*client.File, error) { return t.open(p, options) }
 	return readFrame(t.ctx, open, func(file frames.File, _ client.Attr) error { return use(file) })
 }
 
 func (t snapshotTree) Probe(p string, offset uint64) error {
-	file, err := t.snapshot.Open(t.ctx, client.Place{Dir: t.dirs[path.Dir(p)], Name: path.Base(p)}, client.OpenOptions{})
+	file, err := t.open(p, client.OpenOptions{})
 	if err != nil {
 		return err
 	}

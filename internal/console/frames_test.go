@@ -92,3 +92,36 @@ func TestAGivenUpFrameCountsAsDamaged(t *testing.T) {
 		}
 	})
 }
+
+// A frame directory that is the same in the snapshots before and after is not listed, and may yet be read.
+func TestAFrameIsReadWithoutAListingOfItsDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := sim.Start(t, sim.Options{Shards: 1})
+		ctx, l := t.Context(), &link{cluster.Connect("console"), cluster.Router}
+		var frame bytes.Buffer
+		must(t, png.Encode(&frame, image.NewGray(image.Rect(0, 0, 8, 8))))
+		must(t, l.SetXattr(ctx, client.Root, frames.RangeAttribute, []byte("1-2"), 0))
+		verdict := func(top, name string) frames.Verdict {
+			dir, err := l.FS().Stat(ctx, top)
+			must(t, err)
+			snapshot, err := l.CreateSnapshot(ctx, dir.Node, name, client.SnapshotOptions{})
+			must(t, err)
+			report, err := survey(ctx, subject{link: l, Snapshot: snapshot, dir: dir.Node})
+			must(t, err)
+			return report.Verdict
+		}
+		for i, want := range []frames.Verdict{frames.Unfinished, frames.Safe, frames.Mixed, frames.Mixed} {
+			dir := fmt.Sprint("shot/000", min(i+1, 2))
+			must(t, errors.Join(l.FS().MkdirAll(ctx, dir, 0o755), l.FS().WriteFile(ctx, dir+"/beauty.png", frame.Bytes())))
+			if got := verdict("/", fmt.Sprint(i)); got != want {
+				t.Errorf("snapshot %d is %s", i, got)
+			}
+		}
+
+		must(t, errors.Join(l.FS().Rename(ctx, "shot", "trash"), l.FS().Mkdir(ctx, "shot", 0o755)))
+		must(t, errors.Join(l.FS().WriteFile(ctx, "shot/fog.1.png", frame.Bytes()), l.FS().WriteFile(ctx, "shot/fog.2.png", frame.Bytes())))
+		if got := verdict("shot", "anew"); got != frames.Unfinished {
+			t.Errorf("a shot that was made again without its pass is %s", got)
+		}
+	})
+}

@@ -180,14 +180,14 @@ func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
 	}
 }
 
-// OwnSnapshots also answers for a directory in a snapshot, wherever that is now.
-func (r controlled) OwnSnapshots(after uint64, limit int) ([]client.Snapshot, bool, error) {
+// Past is client.Client.PastAfter. It also answers for a directory in a snapshot, wherever that is now.
+func (r controlled) Past(parent, after uint64, limit int) ([]client.Snapshot, bool, error) {
 	if dir, err := r.client.Stat(r.ctx, r.here(), client.Recent); err != nil {
 		return nil, false, err
 	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
 		return nil, false, syscall.EACCES
 	}
-	page, more, err := r.client.OwnSnapshotsAfter(r.ctx, client.Node{Ino: r.node.ID.Ino}, after, limit)
+	page, more, err := r.client.PastAfter(r.ctx, client.Node{Ino: r.node.ID.Ino}, parent, after, limit)
 	if r.node.ID.Snapshot != 0 && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
 		return nil, false, nil // It has been removed since, which a directory with snapshots cannot be.
 	}

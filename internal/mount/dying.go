@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,16 +28,33 @@ func awaitDeath(ctx context.Context, thread uint32) {
 	}
 }
 
-// noteDeath leaves a file unfinished if a FLUSH comes from the death of its last writer, or of the process that
-// opened it. Logs and the like are spared, since a copy that cannot carry the mark counts as incomplete.
+// maxCrew bounds the processes that a handle remembers, and maxAncestry how many of them one writer brings.
+const maxCrew, maxAncestry = 256, 8
+
+// enlistLocked adds a process that has written through an inherited handle, and those that have handed that down from the opener.
+func (a *audience) enlistLocked(process uint32) {
+	if len(a.crew) >= maxCrew {
+		a.crew = slices.DeleteFunc(a.crew, func(member uint32) bool { return !caller.Exists(member) })
+		a.crew = a.crew[:min(len(a.crew), maxCrew-maxAncestry)]
+	}
+	for range maxAncestry {
+		if process == 0 || slices.Contains(a.crew, process) {
+			return
+		}
+		a.crew, process = append(a.crew, process), caller.Parent(process)
+	}
+}
+
+// noteDeath leaves a file unfinished if a FLUSH comes from the death of one of the handle's crew.
+// Logs and the like are spared, since a copy that cannot carry the mark counts as incomplete.
 func (r *request) noteDeath(in *fuse.FlushIn) {
 	a := r.audienceOf(in.Fh)
 	a.mu.Lock()
-	author, thread := a.author, a.thread
+	author, thread, crew := a.author, a.thread, slices.Clone(a.crew)
 	a.mu.Unlock()
 	isOf := func(process uint32) bool { return process != 0 && caller.InProcess(in.Pid, process) }
 	isAuthor := isOf(author)
-	if !isAuthor && !isOf(a.maker) || !caller.DiesOfSignal(in.Pid) {
+	if !isAuthor && !slices.ContainsFunc(crew, isOf) || !caller.DiesOfSignal(in.Pid) {
 		return
 	}
 	if isAuthor && thread != 0 { // Its last write must be committed first, since that would clear the mark.

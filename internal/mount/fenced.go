@@ -12,6 +12,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // After a fence the client refuses all changes until a program has received an error for each lost
@@ -29,12 +30,13 @@ const maxHiddenFlushes = 8
 // audience is who might hear of a handle's loss.
 type audience struct {
 	opener *client.Origin // Nil in a snapshot.
-	maker  uint32         // The process that has opened the handle for writing, or 0.
 
 	mu sync.Mutex
 	// author is the process whose thread has made the latest accepted write, or else has opened the handle.
 	// The kernel's lock owner would not do: it is an address, which the next process mostly gets again.
 	author, thread uint32
+	// crew has the processes whose death leaves the file unfinished. The opener comes first. See enlistLocked.
+	crew []uint32
 	// latest is the handle's last accepted request to write, while its call may not have returned.
 	latest *piece
 	// closed is set if close(2) gave the author an error, and it has let go of no other duplicate since.
@@ -60,7 +62,8 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 	a := &audience{opener: r.origin}
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
 		a.author = caller.Process(r.caller.Pid)
-		a.maker = a.author
+		a.crew = []uint32{a.author}
+		r.files.get(handle).KnowFrames(frames.IsRendered)
 		r.files.get(handle).MappedBy(a.author)
 	}
 	r.audiences.Store(handle, a)
@@ -84,6 +87,7 @@ func (a *audience) accept(in *fuse.WriteIn) {
 	defer a.mu.Unlock()
 	if in.Pid != a.thread && !caller.InProcess(in.Pid, a.author) {
 		a.author = caller.Process(in.Pid)
+		a.enlistLocked(a.author)
 	}
 	a.thread, a.closed, a.hiddenAuthor, a.hiddenFlushes = in.Pid, false, in.LockOwner, nil
 	a.latest = &piece{in.Offset + uint64(in.Size), in.Size == device.MaxWrite}

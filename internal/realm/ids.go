@@ -109,3 +109,9 @@ func CheckSnapshotName(name []byte) syscall.Errno {
 	}
 	return 0
 }
+
+// These extended attributes of a directory hold the rules for the frames in all below it. See package frames.
+const (
+	FrameRangeXattr  = "user.realmfs.frames"
+	FrameIgnoreXattr = "user.realmfs.frames.ignore"
+)

@@ -96,6 +96,7 @@ func (l *Log) takeOut(w *splitWrite, author Handle, old *Change) *Change {
 		Mtime: old.Mtime, Written: old.Written - w.before.written, span: old.span, began: old.began, jobs: map[uint64]*Job{},
 	}
 	ch.DropPrivileges(old.Drop)
+	ch.Renews = old.Renews
 	ch.GapEnd, old.GapEnd = old.GapEnd, min(old.GapEnd, w.before.size)
 	for index := w.start / realm.ObjectSize; index*realm.ObjectSize < w.next; index++ {
 		patch, from, to := old.Patches[index], oplog.Share(w.start, index), oplog.Share(w.next, index)

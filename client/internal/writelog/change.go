@@ -61,6 +61,8 @@ type Change struct {
 	Drop    *pb.DropPrivileges // Nil if all its writers may keep the file's privileges.
 	// GapEnd is the host's to raise. See pb.FileChange.
 	GapEnd uint64
+	// Rewrites and Renews are the host's to set. See pb.FileChange, whose keeps_abandoned is the opposite of Renews.
+	Rewrites, Renews bool
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
 
@@ -177,7 +179,7 @@ func (ch *Change) earlier() Changes {
 func (ch *Change) encode() *pb.FileChange {
 	file := &pb.FileChange{
 		Ino: uint64(ch.Inode.Ino()), Base: ch.Inode.Record().Generation + uint64(len(ch.earlier())),
-		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, GapEnd: ch.GapEnd,
+		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, GapEnd: ch.GapEnd, Rewrites: ch.Rewrites, KeepsAbandoned: !ch.Renews,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)

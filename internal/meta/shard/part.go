@@ -224,7 +224,7 @@ func (u *update) noteOrphan(inode *pb.Inode) {
 func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {
 	file := u.Edit(realm.Ino(change.Ino))
 	file.Generation++
-	if keptBy(change) == 0 {
+	if keptBy(change) == 0 || change.Rewrites {
 		u.countRewrite(file, file)
 	}
 	takeOver(file, change)

@@ -462,12 +462,19 @@ func (p *snapshotsPage) fill(s scope) error {
 	p.paused = false
 	judged := 0
 	for snapshot := range holdersAskedFor(s.Reader, request) {
-		if p.paused = !s.all() && judged == snapshotsAtATime; p.paused {
+		if p.paused = (!s.all() || request.BesidesIn != 0) && judged == snapshotsAtATime; p.paused {
 			break
 		}
 		judged, request.After = judged+1, snapshot.Sequence
-		if snapshot.Hidden != nil || !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
+		at := realm.Position(snapshot.Sequence)
+		if snapshot.Hidden != nil || request.BesidesIn != 0 && snapshot.Dir != request.Dir && uint64(s.Parent(dir, at)) == request.BesidesIn {
 			continue
+		}
+		if !s.hasDir(dir, at) {
+			if !request.WithWithheld || !s.hasDir(dir, realm.Live) {
+				continue
+			}
+			snapshot = &pb.Snapshot{Sequence: snapshot.Sequence}
 		}
 		if reply.More = p.size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {
 			break

@@ -118,10 +118,20 @@ func (s scope) stat(session uint64, ino realm.Ino, at realm.Position) (*pb.Inode
 	case s.hasOrWrites(session, inode, at):
 		return s.shown(inode, at), nil
 	case s.seesDir(ino, at):
-		inode.Xattrs, inode.DefaultAcl = nil, nil
+		inode.Xattrs, inode.DefaultAcl = inherited(inode.Xattrs), nil
 		return inode, nil
 	}
 	return nil, errHidden
+}
+
+// inherited returns those of a directory's attributes that apply to all below it, and so to a subtree.
+func inherited(xattrs []*pb.Xattr) (rules []*pb.Xattr) {
+	for _, xattr := range xattrs {
+		if name := string(xattr.Name); name == realm.FrameRangeXattr || name == realm.FrameIgnoreXattr {
+			rules = append(rules, xattr)
+		}
+	}
+	return rules
 }
 
 // guardOf returns what a mount must know to tell which users may pass a directory, if that
@@ -133,7 +143,7 @@ func (s scope) guardOf(dir realm.Ino, at realm.Position) *pb.Inode {
 		if inode := s.Inode(dir, at); inode != nil && slices.Contains(way[:slices.Index(way, top)+1], dir) {
 			return &pb.Inode{
 				Ino: inode.Ino, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, AccessAcl: inode.AccessAcl,
-				Links: 1, Parents: inode.Parents, Revision: 1,
+				Links: 1, Parents: inode.Parents, Revision: 1, Xattrs: inherited(inode.Xattrs),
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func takeOver(file *pb.Inode, change *pb.FileChange) {
 	if keptBy(change) == 0 {
 		file.Superseded = slices.Clone(file.OpenIn)
 	}
-	file.Abandoned, file.Superseded = false, without(file.Superseded, file.Writer)
+	file.Abandoned, file.Superseded = file.Abandoned && change.KeepsAbandoned, without(file.Superseded, file.Writer)
 }
 
 // abandon ends the lease and the mark of a session that has ended.

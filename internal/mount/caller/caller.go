@@ -63,6 +63,12 @@ func Process(thread uint32) uint32 {
 	return uint32(process)
 }
 
+// Parent returns the id of a process's parent, or 0.
+func Parent(process uint32) uint32 {
+	parent, _ := field(read(process, "status"), "PPid:", 10)
+	return uint32(parent)
+}
+
 // Groups returns a thread's supplementary groups, if it can be seen.
 func Groups(thread uint32) (groups []uint32, known bool) {
 	_, rest, known := strings.Cut(read(thread, "status"), "\nGroups:")

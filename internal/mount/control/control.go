@@ -69,7 +69,7 @@ const (
 func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
-		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListOwn, opProbe, opGivenUp, opQuotas, opQuotasBelow,
+		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListPast, opProbe, opGivenUp, opQuotas, opQuotasBelow,
 		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether, opStopReceiving,
 	}, op)
 }
@@ -196,7 +196,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Snapshot.Snapshot, err = dir.Release(name, in.From)
 	case opHoldFor, opReleaseFor:
 		err = dir.SetHoldOf(in.Holder, name, in.From, in.Operation == opHoldFor)
-	case opList, opListOwn:
+	case opList, opListPast:
 		err = serveList(in, &out, dir)
 	case opCounters:
 		out.Counters = new(dir.Counters())
@@ -250,8 +250,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 
 func serveList(in message, out *message, dir Directory) error {
 	list := dir.Snapshots
-	if in.Operation == opListOwn {
-		list = dir.OwnSnapshots
+	if in.Operation == opListPast {
+		list = func(after uint64, limit int) ([]client.Snapshot, bool, error) { return dir.Past(in.From, after, limit) }
 	}
 	page, more, err := list(in.After, pageSize)
 	out.More = more

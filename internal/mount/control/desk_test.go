@@ -163,4 +163,4 @@ func (visitor) NewView(uint64, string, Backing) (string, error) { return "", sys
 func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                 { return Verdict{}, syscall.ENOSYS }
 
-func (visitor) OwnSnapshots(uint64, int) ([]client.Snapshot, bool, error) { return nil, false, nil }
+func (visitor) Past(uint64, uint64, int) ([]client.Snapshot, bool, error) { return nil, false, nil }

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -112,23 +114,38 @@ func (t mountedTree) List(dir, after string) (frames.Page, error) {
 	return out.entries(t.withRemovals)
 }
 
-func (t mountedTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot, err error) {
-	var all []client.Snapshot
-	if dir == "." {
-		all, err = snapshotsAt(t.live, dir)
-	} else {
-		all, err = listSnapshots(t.live, t.top+dir, message{Operation: opListOwn})
+func (t mountedTree) Earlier(dir string, ino, parent uint64) (earlier []frames.Snapshot, _ error) {
+	asked := t.dir
+	if dir != "." {
+		asked, t.dir = t.top+dir, dir
 	}
-	t.dir = dir
+	all, err := listSnapshots(t.live, asked, message{Operation: opListPast, From: parent})
 	for _, s := range all {
 		if t.sequence == 0 || s.Sequence < t.sequence {
 			earlier = append(earlier, frames.Snapshot{Tree: t.in(s), Snapshot: s})
 		}
 	}
 	if err == nil && dir != "." && len(earlier) > 0 && !t.isLiveAt(dir, ino) {
-		return nil, frames.ErrMoved
+		return earlier, frames.ErrMoved
 	}
 	return earlier, err
+}
+
+func (t mountedTree) Parent() (frames.Tree, string, error) {
+	start, err := os.Readlink(fmt.Sprint("/proc/self/fd/", t.live))
+	if err != nil {
+		return nil, "", err
+	}
+	var here, above unix.Stat_t
+	err = cmp.Or(unix.Fstatat(t.live, t.dir, &here, 0), unix.Fstatat(t.live, t.dir+"/..", &above, 0), unix.Faccessat(t.live, t.dir+"/..", unix.R_OK|unix.X_OK, 0))
+	if errors.Is(err, syscall.EACCES) {
+		return nil, "", nil
+	} else if err != nil || above.Dev != here.Dev || above.Ino == here.Ino {
+		return nil, "", err
+	}
+	name := filepath.Base(filepath.Join(start, t.dir))
+	t.dir += "/.."
+	return t, name, nil
 }
 
 func (t mountedTree) isLiveAt(dir string, ino uint64) bool {

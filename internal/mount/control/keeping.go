@@ -24,7 +24,7 @@ const (
 	opEntries        operation = "entries"
 	opFrameRule      operation = "frame-rule"
 	opKeptRule       operation = "kept-rule"
-	opListOwn        operation = "list-own"
+	opListPast       operation = "list-past"
 	opProbe          operation = "probe"
 	opGivenUp        operation = "given-up"
 )
@@ -53,7 +53,7 @@ type Keeper interface {
 	NextSchedule(after uint64) (client.Schedule, error) // Its ID is 0 at the end.
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
-	OwnSnapshots(after uint64, limit int) (page []client.Snapshot, more bool, err error)
+	Past(parent, after uint64, limit int) (page []client.Snapshot, more bool, err error)
 	FrameRule(attribute string, sequence uint64, kept bool) ([]byte, error)
 	GivenUp(name string) (bool, error)
 	// Probe is client.File.Probe for a file in the directory.

@@ -28,7 +28,7 @@ func (s *survey) leaveOut(path, why string) { s.leftOut[why] = append(s.leftOut[
 
 func (s *survey) listLeftOut() {
 	for why, paths := range s.leftOut {
-		for _, run := range Fold(paths) {
+		for _, run := range Fold(slices.Compact(slices.Sorted(slices.Values(paths)))) {
 			s.report.LeftOut = append(s.report.LeftOut, run.Text+": "+why)
 		}
 	}

@@ -21,7 +21,7 @@ var (
 // findEmptied reports the passes that have no frame to show for themselves. One that was
 // complete is missed until there is evidence of where it went, whatever else has happened since.
 func (s *survey) findEmptied() error {
-	standing, explained := versions{}, map[string]bool{}
+	standing := versions{}
 	for _, p := range s.passes {
 		if p.now != nil {
 			standing.add(p.path)
@@ -38,7 +38,7 @@ func (s *survey) findEmptied() error {
 			return err
 		} else if was != nil || len(lasting) < len(p.takes) {
 			for _, m := range p.takes[len(p.takes)-1].files {
-				markUpwards(explained, path.Dir(m.path))
+				markUpwards(s.explained, path.Dir(m.path))
 			}
 		}
 		switch {
@@ -47,11 +47,10 @@ func (s *survey) findEmptied() error {
 			s.leaveOut(p.path, asReplaced)
 		case slices.Contains(exportedScenes, was.files[0].extension):
 			s.leaveOut(p.path, asExported)
-		default:
+		case !slices.ContainsFunc(s.report.Emptied, func(line string) bool { return strings.HasPrefix(line, p.path+": ") }):
 			s.report.Emptied = append(s.report.Emptied, fmt.Sprintf("%s: has been emptied since snapshot %q", p.path, was.snapshot.Name))
 		}
 	}
-	s.findEmptyDirs(explained)
 	return nil
 }
 
@@ -130,10 +129,11 @@ func (s *survey) removingRollback(p *pass, last take) (target uint64) {
 func (s *survey) liesIn(t take, ino uint64) bool {
 	for dir := path.Dir(t.files[0].path); ; dir = path.Dir(dir) {
 		below := dir == "." || strings.HasPrefix(t.files[len(t.files)-1].path, dir+"/")
-		if then := s.dirs[dir].past.at(t.until.Sequence); below && then != nil && then.self.Ino == ino {
-			return true
-		} else if dir == "." { // An ancestor is known by its snapshots.
-			return slices.ContainsFunc(s.dirs[dir].earlier, func(above Snapshot) bool { return above.Dir == ino })
+		then := s.dirs[dir].past.at(t.until.Sequence)
+		// An ancestor outside the tree is known by its snapshots.
+		lay := below && (then != nil && then.self.Ino == ino || slices.ContainsFunc(s.dirs[dir].grafts, func(above Snapshot) bool { return above.Dir == ino }))
+		if lay || dir == "." {
+			return lay
 		}
 	}
 }
@@ -143,6 +143,9 @@ func (s *survey) liesIn(t take, ino uint64) bool {
 func (s *survey) restoredWithout(file string, sequence uint64) uint64 {
 	for ; file != "."; file = path.Dir(file) {
 		d := s.dirs[path.Dir(file)]
+		if then := d.past.at(sequence); then == nil || !then.has(path.Base(file)) {
+			return 0 // It was grafted below this directory.
+		}
 		before := map[int64]moment{}
 		for _, m := range append(slices.Clip(d.past), moment{snapshot: present, listing: d.now}) {
 			if m.listing == nil || !m.self.isDir() || m.has(path.Base(file)) {
@@ -160,7 +163,7 @@ func (s *survey) restoredWithout(file string, sequence uint64) uint64 {
 
 // findEmptyDirs needs no snapshot. It reports a directory that declares a range and has no frames,
 // and one that once had names, if no file is left on the way from there to a directory with frames.
-func (s *survey) findEmptyDirs(explained map[string]bool) {
+func (s *survey) findEmptyDirs() {
 	framed, filled := versions{}, map[string]bool{}
 	for dir := range s.framed {
 		framed.add(dir)
@@ -176,7 +179,7 @@ func (s *survey) findEmptyDirs(explained map[string]bool) {
 		case d.now == nil || s.framed[dir]:
 		case d.rules.ownRange:
 			s.report.NotBegun = append(s.report.NotBegun, dir)
-		case len(d.now.entries) > 0 || d.now.self.Mtime <= d.now.self.Atime || explained[dir]: // Reading moves no atime, so that is when it was made.
+		case len(d.now.entries) > 0 || d.now.self.Mtime <= d.now.self.Atime || s.explained[dir]: // Reading moves no atime, so that is when it was made.
 		default:
 			above, scratch := dir, false
 			for ; above != "." && !filled[above]; above = path.Dir(above) {

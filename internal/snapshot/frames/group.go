@@ -47,11 +47,11 @@ func (q sequence) within(wanted *Set) []*member {
 // caller can wait for it. It excuses nothing: what is left over here must still pass findDoubts.
 
 // group sorts a directory's files into sequences, and returns the rest. A lone file whose
-// number is not where programs put a frame's waits for join, which knows the whole tree.
+// number is not where programs put a frame's, or is its directory's too, waits for join, which knows the whole tree.
 func group(dir string, files []*member, wanted *Set) (sequences []sequence, others []*member) {
 	inName := func(m *member) []reading { return readings(m.Name, m.fileType) }
 	return groupBy(dir, files, wanted, inName, func(alike []*member) bool {
-		return areFrames(alike, wanted) && (len(alike) > 1 || alike[0].isConventional())
+		return areFrames(alike, wanted) && (len(alike) > 1 || alike[0].isConventional() && withoutEchoes(dir+"/", alike[0].reading) == dir+"/")
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strings"
 	"syscall"
 )
 
@@ -103,56 +102,19 @@ func (l *listing) hasSubdir(name string) bool {
 	return found
 }
 
-// withOwn adds the snapshots that were taken of a directory itself to those that hold it from above.
-// So a check knows all that one which starts further down would.
-func (s *survey) withOwn(dir string, ino uint64, above []Snapshot) ([]Snapshot, error) {
-	if s.NamesOnly {
-		return nil, nil
-	}
-	own, err := s.tree.Earlier(dir, ino)
-	if errors.Is(err, ErrMoved) {
-		s.noteUnvouched(dir, s.Trust.match(dir), err.Error(), false)
-	} else if err != nil {
-		return nil, fmt.Errorf("%q: %w", dir, err)
-	}
-	for i := range own {
-		own[i].Tree, own[i].top = rooted{own[i].Tree, dir}, dir
-		s.snapshots[own[i].Sequence] = own[i]
-	}
-	all := slices.SortedFunc(slices.Values(slices.Concat(above, own)), func(a, b Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return slices.CompactFunc(all, func(a, b Snapshot) bool { return a.Sequence == b.Sequence }), nil
-}
-
-// rooted is a snapshot of a directory below the top, by the survey's paths. A survey only lists and reads it, and asks for its rules.
-type rooted struct {
-	Tree
-	top string
-}
-
-func (r rooted) inner(p string) string {
-	if p == r.top {
-		return "."
-	}
-	return strings.TrimPrefix(p, r.top+"/")
-}
-
-func (r rooted) List(dir, after string) (Page, error) { return r.Tree.List(r.inner(dir), after) }
-
-func (r rooted) Read(p string, use func(File) error) error { return r.Tree.Read(r.inner(p), use) }
-
-func (r rooted) Attribute(dir, name string) (string, error) {
-	return r.Tree.Attribute(r.inner(dir), name)
-}
-
 // keptRange returns the range that a snapshot itself keeps for a directory, or nil.
-func (s *survey) keptRange(snapshot Snapshot, dir string) (_ *Set, err error) {
-	var text string
-	for ; text == "" && err == nil && dir != snapshot.top && dir != "."; dir = path.Dir(dir) {
-		text, err = snapshot.Attribute(dir, RangeAttribute)
-	}
-	if text == "" && err == nil {
-		text, err = snapshot.KeptRange()
-	}
+func (s *survey) keptRange(snapshot Snapshot, dir string) (*Set, error) {
+	text, err := keptAt(snapshot.Tree.(grafted).find(dir))
 	kept, _ := ParseSet(text) // One that is malformed says nothing.
 	return kept, s.excuse(snapshot, dir, err)
+}
+
+// keptAt is Tree.KeptRange for any directory.
+func keptAt(tree Tree, dir string) (string, error) {
+	for ; dir != "."; dir = path.Dir(dir) {
+		if text, err := tree.Attribute(dir, RangeAttribute); text != "" || err != nil {
+			return text, err
+		}
+	}
+	return tree.KeptRange()
 }

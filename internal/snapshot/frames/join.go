@@ -52,13 +52,44 @@ func (f *facts) inPath(m *member) (all []reading) {
 				r.form, r.final = label, false
 			}
 			if !f.framed[m.path[:end]] && (isDir || r.isConventional() || !f.stems[r.before+r.digits]) {
-				r.pattern = pattern{m.path[:start] + r.before, r.after + m.path[end:]}
+				before, after := m.path[:start], m.path[end:]
+				if r.form >= usual {
+					fixed := f.fixedPart(before)
+					before, after = fixed+withoutEchoes(before[len(fixed):], r), withoutEchoes(after, r)
+				}
+				r.pattern = pattern{before + r.before, r.after + after}
 				all = append(all, r)
 			}
 		}
 		start = end + 1
 	}
 	return all
+}
+
+// fixedPart returns as many directories at the start of a path as are known to have no frame's number.
+func (f *facts) fixedPart(dirs string) string {
+	for dirs != "" && !f.framed[strings.TrimSuffix(dirs, "/")] {
+		dirs, _ = path.Split(strings.TrimSuffix(dirs, "/"))
+	}
+	return dirs
+}
+
+// withoutEchoes puts a * where some names of a path repeat a frame's number, as in 1001/beauty.1001.exr.
+func withoutEchoes(p string, frame reading) string {
+	names := strings.Split(p, "/")
+	for i, name := range names {
+		t := fileType{stemEnd: len(name), suffixAt: len(name)}
+		if i == len(names)-1 {
+			t = typeOf(name)
+		}
+		for _, r := range readings(name, t) {
+			alike := r.digits == frame.digits || r.digits == name || len(r.digits) >= usualDigits || frameWord.MatchString(r.before)
+			if r.number == frame.number && alike && r.form >= usual && !shotWord.MatchString(r.before) {
+				names[i] = r.before + "*" + r.after
+			}
+		}
+	}
+	return strings.Join(names, "/")
 }
 
 // join finds the sequences among files that formed none within their directories, such as

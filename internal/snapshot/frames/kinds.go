@@ -79,6 +79,9 @@ func cutExtension(name string) (stem, extension string) {
 // NeverCounts reports whether the verdict is the same whatever state a file with that name is in.
 func NeverCounts(name string) bool { return typeOf(name).kind == aside }
 
+// IsRendered reports whether a name is that of a picture or a cache, or a temporary name for one.
+func IsRendered(name string) bool { return typeOf(name).kind.isRendered() || finalName(name) != "" }
+
 // isRendered reports whether such a file must be finished, even if it is in no sequence.
 func (k kind) isRendered() bool { return k == picture || k == cache }
 

@@ -53,6 +53,7 @@ var (
 	// These match what comes before a number.
 	versionWord = regexp.MustCompile(`(?i)(^|[^a-z])(v|ver|version)$`)
 	shotWord    = regexp.MustCompile(`(?i)(^|[^a-z])(sh|shot|sq|seq|sc|ep)[_-]?$`)
+	frameWord   = regexp.MustCompile(`(?i)frame[._-]?$`)
 	widthBy     = regexp.MustCompile(`\dx$`)
 	// This matches what comes after one.
 	byHeight = regexp.MustCompile(`^x\d`)

@@ -33,7 +33,25 @@ type source struct {
 }
 
 // compareWithThePast finds the sequences that are mixed or old, and the passes that have no frames.
-func (s *survey) compareWithThePast() (err error) {
+func (s *survey) compareWithThePast() error {
+	if !s.NamesOnly {
+		if err := s.tracePast(s.visited); err != nil {
+			return err
+		}
+	}
+	if err := s.compareTakes(); err != nil {
+		return err
+	}
+	s.findEmptyDirs()
+	return nil
+}
+
+// compareTakes adds to the report what follows from the directories' histories, as they stand.
+func (s *survey) compareTakes() (err error) {
+	maps.DeleteFunc(s.passes, func(_ string, p *pass) bool { return p.now == nil })
+	for _, p := range s.passes {
+		p.takes, p.sources = nil, nil
+	}
 	s.collectTakes()
 	s.findSources()
 	for _, p := range s.sortedPasses() {
@@ -41,7 +59,10 @@ func (s *survey) compareWithThePast() (err error) {
 			continue
 		}
 		described, earlier := &s.report.Sequences[p.reported], p.lineage()
-		if described.Old = s.oldFrames(*p.now, earlier); !s.NamesOnly {
+		if len(described.Old) == 0 {
+			described.Old = s.oldFrames(*p.now, earlier)
+		}
+		if len(described.Rewritten) == 0 && !s.NamesOnly {
 			if described.Rewritten, err = s.rewrittenFrames(*p.now, p.wanted, earlier); err != nil {
 				return err
 			}

@@ -17,7 +17,7 @@ var (
 	// passLayouts have a P for the pass's word.
 	passLayouts = strings.Fields("P.%04d.exr render/P.%04d.exr render/P/P.%04d.png P/v003/P_v003.%04d.exr P/%04d.png images/P_%d.png out/P%04d.png " +
 		"P/P.png.%04d P/P.%04d.crypto00.exr P/P_%04d_left.exr P/sh_v002%04d.png render/%04d/P.exr frames/%04d/P/image.exr P/frame_%d/image.png " +
-		"cache/P.%04d.bgeo.sc sim/%04d/P.abc textures/P.%04d.tif")
+		"cache/P.%04d.bgeo.sc sim/%04d/P.abc textures/P.%04d.tif each/%04[1]d/P.%04[1]d.exr P/f%04[1]d/left/P_%04[1]d_left.exr by/%[1]d/P.%04[1]d.png")
 	clutter = strings.Fields("notes.txt comp_v003.nk sh010_thumbnail.png comp_h264.mp4 render.1002.log .DS_Store look_v2.png board_1920x1080.png Makefile")
 )
 
@@ -112,6 +112,16 @@ func (s *shot) newPass() {
 	s.passes[0] = path.Join(shotDir, "new", strings.ReplaceAll(oneOf(s, passLayouts...), "P", oneOf(s, passWords...)))
 }
 
+// arrive renders a new pass elsewhere, where a snapshot has it, and moves its directory into the shot.
+func (s *shot) arrive() {
+	s.newPass()
+	from := oneOf(s, "other/seq", "show/seq")
+	s.render(strings.Replace(s.passes[0], shotDir, from, 1), s.first, s.last)
+	s.write(from+"/notes.txt", narrow)
+	s.snapshot(oneOf(s, from, path.Dir(from), "."))
+	s.rename(from+"/new", shotDir+"/new")
+}
+
 // spoilings make a shot unsafe, each in one way.
 var spoilings = map[string]func(s *shot){
 	"a frame is missing":                     func(s *shot) { s.remove(s.someFrame()) },
@@ -178,6 +188,44 @@ var spoilings = map[string]func(s *shot){
 		s.snapshot(shotDir)
 		s.rollBack(shotDir, emptied)
 	},
+	"a pass is moved in and removed": func(s *shot) {
+		s.arrive()
+		s.write(s.home(s.passes[0])+"/job.log", narrow)
+		s.each(s.passes[0], s.first, s.last, func(p string) { s.rename(p, p+".log") })
+	},
+	"a pass is moved in from where the check may not look": func(s *shot) {
+		s.arrive()
+		s.subtree = shotDir
+		s.renderAgain(s.someFrames())
+	},
+	"a pass is lost when the shot is removed and made again": func(s *shot) {
+		s.render(s.home(s.passes[0])+"/extra.%04d.exr", s.first, s.last)
+		s.snapshot("show")
+		s.remove(shotDir)
+		s.setRange()
+		s.write(shotDir+"/notes.txt", narrow)
+		s.vacancies = nil
+		for _, p := range s.passes {
+			s.render(p, s.first, s.last)
+		}
+	},
+	"a pass is lost when another directory takes the place of its own": func(s *shot) {
+		s.render(shotDir+"/new/fog.%04d.exr", s.first, s.last)
+		s.render("other/new/rim.%04d.exr", s.first, s.last)
+		s.snapshot(".")
+		s.remove(shotDir + "/new")
+		s.rename("other/new", shotDir+"/new")
+		s.passes[0] = shotDir + "/%d" // The newcomer itself has lost nothing.
+	},
+	"half a second take of a pass that was moved in": func(s *shot) { s.arrive(); s.renderAgain(s.someFrames()) },
+	"half a third take, after one and a half": func(s *shot) {
+		s.vacancies = map[string]inode{}
+		s.newPass()
+		s.render(s.passes[0], s.first, s.last)
+		s.renderAgain(s.someFrames())
+		s.renderAgain(s.first, s.last)
+		s.renderAgain(s.someFrames())
+	},
 	"half a second take": func(s *shot) { s.renderAgain(s.someFrames()) },
 	"half a second take, of a longer range": func(s *shot) {
 		s.renderAgain(s.first+1+s.IntN(s.last-s.first), s.last+2)
@@ -230,6 +278,23 @@ var changes = map[string]func(s *shot){
 		s.each(s.passes[0], s.first+1, s.first+1, s.remove)
 		s.render(s.passes[0], s.first+2, s.last)
 		s.render(s.passes[0], s.first+1, s.first+1)
+	},
+	"a pass that is moved in, and a whole second take": func(s *shot) { s.arrive(); s.render(s.passes[0], s.first, s.last) },
+	"half a second take and a whole one, with no snapshot": func(s *shot) {
+		s.vacancies = map[string]inode{}
+		s.newPass()
+		s.render(s.passes[0], s.first, s.last)
+		s.renderAgain(s.someFrames())
+		s.renderAgain(s.first, s.last)
+	},
+	"a whole second take that removes some frames first, with no snapshot": func(s *shot) {
+		s.vacancies = map[string]inode{}
+		s.newPass()
+		s.render(s.passes[0], s.first, s.last)
+		for _, i := range s.Perm(s.last - s.first + 1) {
+			s.removes = s.IntN(2) == 0
+			s.renderAgain(s.first+i, s.first+i)
+		}
 	},
 	"a renamed pass": func(s *shot) {
 		s.renamePass()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/glob"
 )
 
@@ -15,9 +16,9 @@ import (
 // that has no such attribute of its own.
 const (
 	// RangeAttribute has the frames that each sequence must have, as ParseSet reads them, or Ignore.
-	RangeAttribute = "user.realmfs.frames"
+	RangeAttribute = realm.FrameRangeXattr
 	// IgnoreAttribute has Patterns, one to a line.
-	IgnoreAttribute = "user.realmfs.frames.ignore"
+	IgnoreAttribute = realm.FrameIgnoreXattr
 	// MaxAttribute is the most bytes that either may have.
 	MaxAttribute = 4096
 

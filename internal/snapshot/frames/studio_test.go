@@ -19,6 +19,7 @@ type studio struct {
 	snapshots []taken
 	// vacancies has the files that have been removed, by path. It is nil for a cluster below format level 3.
 	vacancies map[string]inode
+	subtree   string // If set, the check's credential is limited to it.
 }
 
 // names has every inode by its path, which for the root is ".".
@@ -79,6 +80,9 @@ func (s *studio) write(p string, data []byte) {
 	s.edit(p, func(n *inode) {
 		if n.Size > 0 {
 			n.Rewrites, n.ReplacedSize = n.Rewrites+1, n.Size
+			if s.vacancies != nil {
+				n.removals.PreviousIndex = n.WrittenIndex
+			}
 		}
 		n.Generation++
 		n.data, n.Size, n.Mtime, n.WrittenIndex = data, uint64(len(data)), s.clock, uint64(s.clock)
@@ -94,7 +98,7 @@ func (s *studio) symlink(p, target string) {
 func (s *studio) remove(p string) {
 	if n := s.names[p]; s.vacancies != nil {
 		s.clock++
-		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock)}
+		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock), PreviousIndex: n.WrittenIndex}
 		s.vacancies[p] = n
 	}
 	maps.DeleteFunc(s.names, func(other string, _ inode) bool { return isUnder(other, p) })
@@ -102,9 +106,14 @@ func (s *studio) remove(p string) {
 }
 
 func (s *studio) rename(from, to string) {
-	n := s.names[from]
+	before := maps.Clone(s.names)
 	s.remove(from)
-	s.put(to, n)
+	s.put(to, before[from])
+	for p, n := range before {
+		if rest, below := strings.CutPrefix(p, from+"/"); below {
+			s.names[path.Join(to, rest)] = n
+		}
+	}
 }
 
 func (s *studio) declare(dir, name, value string) {
@@ -161,7 +170,9 @@ func (v view) at(p string) inode { return v.taken.names[path.Join(v.top, p)] }
 
 func (v view) List(dir, _ string) (Page, error) {
 	page := Page{Dir: Entry{Stat: v.at(dir).Stat}}
-	if v.at(dir).secret {
+	if !v.at(dir).isDir() {
+		return page, syscall.ENOENT
+	} else if v.at(dir).secret {
 		return page, syscall.EACCES
 	} else if v.at(dir).lost {
 		return page, syscall.EIO
@@ -216,12 +227,25 @@ func (v view) Probe(p string, _ uint64) error {
 	return nil
 }
 
-func (v view) Earlier(dir string, _ uint64) (all []Snapshot, _ error) {
-	top := path.Join(v.top, dir)
+func (v view) Earlier(dir string, _, parent uint64) (all []Snapshot, _ error) {
+	ino := v.at(dir).Ino
 	for _, then := range v.snapshots {
-		if then.Sequence < v.Sequence && then.names[top].Ino == v.at(dir).Ino && (then.dir == top || dir == "." && isUnder(top, then.dir)) {
-			all = append(all, Snapshot{Tree: view{v.studio, then, top}, Snapshot: then.Snapshot})
+		for top, n := range then.names {
+			if n.Ino != ino || then.Sequence >= v.Sequence || !isUnder(top, then.dir) || top != then.dir && then.names[path.Dir(top)].Ino == parent {
+				continue
+			} else if v.subtree != "" && !isUnder(top, v.subtree) && top != then.dir {
+				all = append(all, Snapshot{Snapshot: client.Snapshot{Sequence: then.Sequence, Withheld: true}})
+			} else {
+				all = append(all, Snapshot{Tree: view{v.studio, then, top}, Snapshot: then.Snapshot})
+			}
 		}
 	}
 	return all, nil
+}
+
+func (v view) Parent() (Tree, string, error) {
+	if v.top == "." {
+		return nil, "", nil
+	}
+	return v.from(path.Dir(v.top)), path.Base(v.top), nil
 }

@@ -46,22 +46,26 @@ type directory struct {
 	path    string
 	ino     uint64
 	rules   rules      // Those of its parent, until it is visited.
-	earlier []Snapshot // Those that have it, from above.
+	earlier []Snapshot // Those that have something at its path.
+	grafts  []Snapshot // Those of them whose tree starts at it.
+	holders []holder   // Those that may have yet to be grafted.
 	hidden  bool       // It or an ancestor has a name that begins with a dot.
 	now     *listing   // It is nil for one that has gone.
-	past    history
+	past    history    // It is nil until it has been traced.
 }
 
 type survey struct {
 	Options
-	tree   Tree
-	queue  []*directory
-	report *Report
+	tree    Tree
+	queue   []*directory
+	visited []*directory // Those of dirs that are there now, by depth.
+	report  *Report
 
 	dirs      map[string]*directory // Those that have been listed, other than the hidden ones.
 	snapshots map[uint64]Snapshot   // The earlier ones, by sequence.
 	denied    map[string]bool       // The directories that the caller may not read in one of them.
 	framed    map[string]bool       // The directories that have a sequence in or below them.
+	explained map[string]bool       // The directories whose emptiness a pass that has gone accounts for.
 	passes    map[string]*pass
 	vouched   []*member           // The frames and stills that a safe verdict stands for.
 	leftOut   map[string][]string // Paths, by the reason.
@@ -76,7 +80,7 @@ func Survey(tree Tree, options Options) (*Report, error) {
 	s := survey{
 		Options: options, tree: tree, queue: []*directory{{path: ".", rules: rules{ignore: options.Ignore}}}, report: newReport(),
 		dirs: map[string]*directory{}, snapshots: map[uint64]Snapshot{}, denied: map[string]bool{}, framed: map[string]bool{},
-		passes: map[string]*pass{}, leftOut: map[string][]string{},
+		explained: map[string]bool{}, passes: map[string]*pass{}, leftOut: map[string][]string{},
 	}
 	err := s.run()
 	if s.report.Partial = errors.Is(err, ErrEnough); err != nil && !s.report.Partial {
@@ -125,20 +129,11 @@ func (s *survey) visit(d *directory) (err error) {
 		s.noteHidden(d)
 		return nil
 	}
-	if d.earlier, err = s.withOwn(d.path, d.ino, d.earlier); err != nil {
-		return err
-	}
-	if d.past, err = s.historyOf(d.path, d.rules, d.earlier); err != nil {
-		return err
-	}
-	s.dirs[d.path] = d
+	s.dirs[d.path], s.visited = d, append(s.visited, d)
 	for _, sub := range d.now.subdirs {
-		s.queue = append(s.queue, &directory{path: path.Join(d.path, sub.Name), ino: sub.Ino, rules: d.rules, earlier: d.past.having(sub.Name)})
+		s.queue = append(s.queue, &directory{path: path.Join(d.path, sub.Name), ino: sub.Ino, rules: d.rules})
 	}
 	s.noteSkipped(d)
-	if err := s.noteLost(d); err != nil {
-		return err
-	}
 	if err := s.noteOthers(d.now.others); err != nil {
 		return err
 	}

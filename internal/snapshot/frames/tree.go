@@ -28,12 +28,16 @@ type Tree interface {
 	// Probe is client.File.Probe. It is called concurrently.
 	Probe(path string, offset uint64) error
 	// Earlier returns a directory in older snapshots, oldest first, as trees that start at it. For the top
-	// directory those are all that hold it. For another, which has that inode, they are its own.
-	Earlier(dir string, ino uint64) ([]Snapshot, error)
+	// directory those are all that hold it. For another, which has that inode and that parent, they lack
+	// the ancestors' snapshots in which it had the same parent. Some may be Withheld.
+	Earlier(dir string, ino, parent uint64) ([]Snapshot, error)
+	// Parent returns the tree that starts one directory further up, or nil if there is no way to that, and the top's name
+	// there. A survey asks it only for its Parent, and for the Earlier of its top.
+	Parent() (_ Tree, name string, _ error)
 }
 
-// ErrMoved, from Tree.Earlier, means that a directory has earlier snapshots of its own, which cannot be reached by the path that it had.
-var ErrMoved = errors.New("it has been moved since, so its own earlier snapshots cannot be compared")
+// ErrMoved, from Tree.Earlier, means that the snapshots that come with it cannot be read, since the directory has left its path.
+var ErrMoved = errors.New("it has been moved since, so some of its earlier snapshots cannot be compared")
 
 // ErrGivenUp, from Tree.Read, makes a picture count as damaged. Its check reads too little of it to notice.
 var ErrGivenUp = fmt.Errorf("%w: a part of it has been given up for lost", images.ErrDamaged)
@@ -42,8 +46,6 @@ var ErrGivenUp = fmt.Errorf("%w: a part of it has been given up for lost", image
 type Snapshot struct {
 	Tree
 	client.Snapshot
-
-	top string // The directory of the survey at which its Tree starts.
 }
 
 // File is a regular file that is open for reading.

@@ -83,7 +83,9 @@ func (f fakeTree) Attribute(dir, name string) (value string, _ error) {
 
 func (f fakeTree) Target(p string) (string, error) { return f[p+"@"], nil }
 
-func (f fakeTree) Earlier(string, uint64) ([]Snapshot, error) { return nil, nil }
+func (f fakeTree) Earlier(string, uint64, uint64) ([]Snapshot, error) { return nil, nil }
+
+func (f fakeTree) Parent() (Tree, string, error) { return nil, "", nil }
 
 func (f fakeTree) Probe(string, uint64) error { return nil }
 
@@ -111,7 +113,7 @@ type fakeHistory struct {
 	earlier []Tree
 }
 
-func (f fakeHistory) Earlier(dir string, _ uint64) (all []Snapshot, _ error) {
+func (f fakeHistory) Earlier(dir string, _, _ uint64) (all []Snapshot, _ error) {
 	for i, tree := range f.earlier {
 		if dir == "." {
 			all = append(all, Snapshot{Tree: tree, Snapshot: client.Snapshot{Name: fmt.Sprint(i + 1), Sequence: uint64(i + 1)}})

@@ -1200,15 +1200,18 @@ func (x *ListReply) GetPoint() *LogPoint {
 // Asks the directory's shard for the snapshots that hold it, oldest first: its
 // own, and those of its ancestors, present or past.
 type SnapshotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`            // If set, only those with this name.
-	For           *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`             // From a server: answer as to this caller.
-	Sequence      uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"` // If set, only this one.
-	Own           bool                   `protobuf:"varint,330,opt,name=own,proto3" json:"own,omitempty"`           // Only those that were taken of the directory itself.
-	After         uint64                 `protobuf:"varint,331,opt,name=after,proto3" json:"after,omitempty"`       // Only those with a higher sequence.
-	Limit         uint32                 `protobuf:"varint,332,opt,name=limit,proto3" json:"limit,omitempty"`       // At most so many, unless it is 0. A page may be shorter in any case.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Header   *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Dir      uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name     []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`            // If set, only those with this name.
+	For      *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`             // From a server: answer as to this caller.
+	Sequence uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"` // If set, only this one.
+	Own      bool                   `protobuf:"varint,330,opt,name=own,proto3" json:"own,omitempty"`           // Only those that were taken of the directory itself.
+	// Also those that the caller's subtrees hide, each with nothing but its sequence.
+	WithWithheld  bool   `protobuf:"varint,760,opt,name=with_withheld,json=withWithheld,proto3" json:"with_withheld,omitempty"`
+	BesidesIn     uint64 `protobuf:"varint,761,opt,name=besides_in,json=besidesIn,proto3" json:"besides_in,omitempty"` // If set, without the ancestors' snapshots in which it had this parent.
+	After         uint64 `protobuf:"varint,331,opt,name=after,proto3" json:"after,omitempty"`                          // Only those with a higher sequence.
+	Limit         uint32 `protobuf:"varint,332,opt,name=limit,proto3" json:"limit,omitempty"`                          // At most so many, unless it is 0. A page may be shorter in any case.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1286,20 @@ func (x *SnapshotsRequest) GetOwn() bool {
 		return x.Own
 	}
 	return false
+}
+
+func (x *SnapshotsRequest) GetWithWithheld() bool {
+	if x != nil {
+		return x.WithWithheld
+	}
+	return false
+}
+
+func (x *SnapshotsRequest) GetBesidesIn() uint64 {
+	if x != nil {
+		return x.BesidesIn
+	}
+	return 0
 }
 
 func (x *SnapshotsRequest) GetAfter() uint64 {
@@ -2640,18 +2657,21 @@ func (x *Changes) GetMark() uint64 {
 }
 
 type FileChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Base          uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`      // The generation that this change was made to.
-	Cut           *uint64                `protobuf:"varint,3,opt,name=cut,proto3,oneof" json:"cut,omitempty"`  // First drop all bytes from here on,
-	Holes         []*Hole                `protobuf:"bytes,280,rep,name=holes,proto3" json:"holes,omitempty"`   // and those in these holes,
-	Objects       []*Staged              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"` // then put these in the map,
-	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
-	Mtime         int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
-	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
-	GapEnd        uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ino     uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Base    uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`      // The generation that this change was made to.
+	Cut     *uint64                `protobuf:"varint,3,opt,name=cut,proto3,oneof" json:"cut,omitempty"`  // First drop all bytes from here on,
+	Holes   []*Hole                `protobuf:"bytes,280,rep,name=holes,proto3" json:"holes,omitempty"`   // and those in these holes,
+	Objects []*Staged              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"` // then put these in the map,
+	Size    uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
+	Mtime   int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	Drop    *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
+	GapEnd  uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
+	// These two need level 3.
+	Rewrites       bool `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // It begins to replace, in place, what an earlier writer has closed.
+	KeepsAbandoned bool `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileChange) Reset() {
@@ -2745,6 +2765,20 @@ func (x *FileChange) GetGapEnd() uint64 {
 		return x.GapEnd
 	}
 	return 0
+}
+
+func (x *FileChange) GetRewrites() bool {
+	if x != nil {
+		return x.Rewrites
+	}
+	return false
+}
+
+func (x *FileChange) GetKeepsAbandoned() bool {
+	if x != nil {
+		return x.KeepsAbandoned
+	}
+	return false
 }
 
 // Hole is the bytes [from, to), where `to` is the end of an object. A change's holes are
@@ -5559,14 +5593,17 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
-	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xe2\x01\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xa8\x02\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
 	"\x03for\x18F \x01(\v2\x0f.realmfs.HolderR\x03for\x12\x1b\n" +
 	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\x12\x11\n" +
-	"\x03own\x18\xca\x02 \x01(\bR\x03own\x12\x15\n" +
+	"\x03own\x18\xca\x02 \x01(\bR\x03own\x12$\n" +
+	"\rwith_withheld\x18\xf8\x05 \x01(\bR\fwithWithheld\x12\x1e\n" +
+	"\n" +
+	"besides_in\x18\xf9\x05 \x01(\x04R\tbesidesIn\x12\x15\n" +
 	"\x05after\x18\xcb\x02 \x01(\x04R\x05after\x12\x15\n" +
 	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\"r\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
@@ -5682,7 +5719,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\x93\x02\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xda\x02\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -5693,7 +5730,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05mtime\x18\x06 \x01(\x03R\x05mtime\x12+\n" +
 	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04drop\x12\x18\n" +
-	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEndB\x06\n" +
+	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1b\n" +
+	"\brewrites\x18\xf8\x05 \x01(\bR\brewrites\x12(\n" +
+	"\x0fkeeps_abandoned\x18\xf9\x05 \x01(\bR\x0ekeepsAbandonedB\x06\n" +
 	"\x04_cut\"*\n" +
 	"\x04Hole\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +

@@ -601,6 +601,8 @@ type Inode struct {
 	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
 	Removals     uint32 `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
 	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
+	// From level 3 on: the written_index of the contents that were last replaced or removed under its name, or 0.
+	PreviousIndex uint64 `protobuf:"varint,760,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
@@ -851,6 +853,13 @@ func (x *Inode) GetRemovals() uint32 {
 func (x *Inode) GetRemovedIndex() uint64 {
 	if x != nil {
 		return x.RemovedIndex
+	}
+	return 0
+}
+
+func (x *Inode) GetPreviousIndex() uint64 {
+	if x != nil {
+		return x.PreviousIndex
 	}
 	return 0
 }
@@ -3085,7 +3094,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb7\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\t\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3121,7 +3130,8 @@ const file_types_proto_rawDesc = "" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
-	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\x18\n" +
+	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12&\n" +
+	"\x0eprevious_index\x18\xf8\x05 \x01(\x04R\rpreviousIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +
 	"\runnamed_since\x18\x9a\x02 \x01(\x04H\x00R\funnamedSince\x88\x01\x01\x12'\n" +

@@ -83,3 +83,45 @@ render render/beauty 1 2
 render ../fix/beauty 1 1
 realmfs sync ../fix render
 judged . mixed
+
+# A take that overwrites frames in place, and a whole one after it.
+mkdir -p "$A/in-place" "$T/take"
+cd "$A/in-place"
+realmfs snapshot range . 1-4
+render "$T/take/beauty" 1 4
+overwrite() { for n; do dd if="$T/take/beauty.$n.png" of="beauty.$n.png" bs=$((10 * n)) conv=notrunc oflag=sync status=none; done; }
+overwrite 1 2 3 4
+judged . safe
+overwrite 3 4
+judged . mixed
+overwrite 1 2 3 4
+judged . safe
+overwrite 1 2
+judged . mixed
+
+# Only a snapshot of its former parent has the pass that a shot has lost.
+mkdir -p "$A/"{sq1/shot,sq2}
+cd "$A"
+realmfs snapshot range sq1/shot 1-2
+render sq1/shot/beauty 1 2
+render sq1/shot/depth 1 2
+await sq1 whole
+mv sq1/shot sq2
+await sq2 moved
+rm sq2/shot/depth.*
+mkdir sq2/.snap/lost
+fails 'shot/depth.#.png: has been emptied since snapshot "_whole_' realmfs snapshot frames sq2 lost
+
+# The checked directory itself is removed and made again.
+mkdir -p again/shot/render
+realmfs snapshot range again 1-2
+render again/shot/render/beauty 1 2
+render again/shot/render/depth 1 2
+await again whole
+rm -r again/shot
+mkdir -p again/shot/render
+render again/shot/render/beauty 1 2
+mkdir again/shot/render/.snap/lost
+fails 'depth.#.png: has been emptied since snapshot "whole"' realmfs snapshot frames again/shot/render lost
+render again/shot/render/depth 1 2
+await again/shot/render mended

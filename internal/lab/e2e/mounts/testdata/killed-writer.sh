@@ -19,13 +19,16 @@ await finished
 realmfs snapshot frames . finished --trust '*.abc' --mixed | grep -Fx 'Left out: render.log: no picture or cache.'
 
 n=0
-for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 10]).start(); time.sleep(99)' \
-  'os.fork() or (os.write(f, b"part"), os._exit(0)); os.wait(); os.kill(os.getpid(), 9)'; do
-  dies sim.2.abc "$death"
+unfinished() {
   # A later close shows that word of this one has arrived.
   save sim.1.abc pass
   realmfs snapshot create "$B/shot" "other$((++n))" --when-complete --timeout 1m --trust '*.abc' --mixed --range 1
   fails 'still being written 2' realmfs snapshot frames . "other$n" --trust '*.abc' --mixed
+}
+for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 10]).start(); time.sleep(99)' \
+  'os.fork() or (os.write(f, b"part"), os._exit(0)); os.wait(); os.kill(os.getpid(), 9)'; do
+  dies sim.2.abc "$death"
+  unfinished
   save sim.2.abc pass
   await "retried$n"
 done
@@ -34,4 +37,19 @@ done
 for mount in "$A" "$B"; do
   dies sim.2.abc "os.fsync(f); os.system('echo again >$mount/shot/sim.2.abc'); os.kill(os.getpid(), 9)"
   await "replaced$((++n))"
+done
+
+# What others add does not make up for the dead writer's part.
+crash() { sh -c 'echo part; kill -9 $$' || true; }
+goes_on() { { crash; echo end; } >sim.2.abc; }
+reopened() { crash >sim.2.abc; echo end >>"$B/shot/sim.2.abc"; }
+patched() { crash >sim.2.abc; printf P 1<>sim.2.abc; }
+not_the_last() { { sh -c 'echo part; /bin/echo more; kill -9 $$' || true; } >sim.2.abc; }
+in_between() { { sh -c '/bin/echo part; kill -9 $$' || true; } >sim.2.abc; }
+for way in goes_on reopened patched not_the_last in_between; do
+  echo "$way"
+  "$way"
+  unfinished
+  echo 'all of it, in place' 1<>sim.2.abc
+  await "overwritten$n"
 done
