@@ -26,6 +26,8 @@ const (
 	remindEvery = 10 * time.Second
 	// temporaryFor is how long a closed file of an unknown format may pass for a temporary one.
 	temporaryFor = 5 * time.Second
+	// maxLeftBehind is how many snapshots a command that may not delete takes in vain, before it fails.
+	maxLeftBehind = 10
 )
 
 // creation is one run of snapshot create.
@@ -38,6 +40,7 @@ type creation struct {
 	review       reviewFlags
 	options      frames.Options // What review comes to.
 	unchecked    uncheckedFiles
+	leftBehind   int // The snapshots that failed their check, and could not be deleted.
 }
 
 // uncheckedFiles is all that kept the latest looks at a tree from calling it safe.
@@ -123,7 +126,7 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 	case c.timeout > 0 || c.review.anyGiven():
 		return snapshotReport{}, errors.New("--timeout, --range, --since, --mixed, --ignore and --trust go with --when-complete")
 	}
-	snapshot, err := c.take()
+	snapshot, err := control.CreateSnapshot(c.dir, c.nameNow(), c.flush)
 	if err != nil {
 		return snapshotReport{}, err
 	}
@@ -132,9 +135,7 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 	return report, nil
 }
 
-func (c *creation) take() (client.Snapshot, error) {
-	return control.CreateSnapshot(c.dir, *cmp.Or(c.name, new(client.TimeName(time.Now()))), c.flush)
-}
+func (c *creation) nameNow() string { return *cmp.Or(c.name, new(client.TimeName(time.Now()))) }
 
 func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err error) {
 	if c.options, err = c.review.options(c.dir); err != nil {
@@ -153,7 +154,7 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 		report, err := c.lookUntil(ctx)
 		if err == nil && report.Ready {
 			var snapshot client.Snapshot
-			snapshot, report, err = c.takeIfSafe()
+			snapshot, report, err = c.takeIfSafe(cmd)
 			if err != nil || report.Ready {
 				return snapshot, err
 			}
@@ -243,20 +244,28 @@ func (c *creation) checkName() error {
 	return nil
 }
 
-// takeIfSafe takes a snapshot, and keeps it only if it is safe to review. The timeout
+// takeIfSafe takes a snapshot, and gives it its name only if it is safe to review. The timeout
 // does not stop it, since that would leave an unchecked snapshot.
-func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
-	snapshot, err := c.take()
+func (c *creation) takeIfSafe(cmd *cobra.Command) (client.Snapshot, *frames.Report, error) {
+	name := c.nameNow()
+	snapshot, err := control.CreateProvisional(c.dir, name, c.flush)
 	if err != nil {
 		return snapshot, nil, err
 	}
 	report, err := control.Survey(c.dir, snapshot, c.options)
 	if err == nil && report.Ready {
-		return snapshot, report, nil
+		var named client.Snapshot
+		if named, err = control.ConfirmName(c.dir, name, snapshot); err == nil {
+			return named, report, nil
+		}
 	}
 	if err := control.DeleteSnapshot(c.dir, snapshot); err != nil && !errors.Is(err, syscall.ENOENT) {
-		return snapshot, nil, fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
+		left := fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
 			snapshot.Name, explainSnapshotError(err).Error())
+		if c.leftBehind++; snapshot.Name == name || c.leftBehind == maxLeftBehind {
+			return snapshot, nil, left
+		}
+		cmd.PrintErrln("Warning:", left)
 	}
 	return snapshot, report, err
 }

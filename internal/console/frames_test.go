@@ -118,7 +118,7 @@ func TestAFrameIsReadWithoutAListingOfItsDirectory(t *testing.T) {
 			}
 		}
 
-		must(t, errors.Join(l.FS().Rename(ctx, "shot", "trash"), l.FS().Mkdir(ctx, "shot", 0o755)))
+		must(t, errors.Join(l.FS().Rename(ctx, "shot", "trash", 0), l.FS().Mkdir(ctx, "shot", 0o755)))
 		must(t, errors.Join(l.FS().WriteFile(ctx, "shot/fog.1.png", frame.Bytes()), l.FS().WriteFile(ctx, "shot/fog.2.png", frame.Bytes())))
 		if got := verdict("shot", "anew"); got != frames.Unfinished {
 			t.Errorf("a shot that was made again without its pass is %s", got)

@@ -115,3 +115,6 @@ const (
 	FrameRangeXattr  = "user.realmfs.frames"
 	FrameIgnoreXattr = "user.realmfs.frames.ignore"
 )
+
+// ProvisionalPrefix begins the name of a snapshot that has yet to pass a check.
+const ProvisionalPrefix = "unchecked-"

@@ -224,7 +224,7 @@ var spoilings = map[string]func(s *shot){
 		s.render(s.passes[0], s.first, s.last)
 		s.renderAgain(s.someFrames())
 		s.renderAgain(s.first, s.last)
-		s.renderAgain(s.someFrames())
+		s.renderAgain(s.first+1+s.IntN(s.last-s.first), s.last) // With the first frames, the same calls could be two whole takes.
 	},
 	"half a second take": func(s *shot) { s.renderAgain(s.someFrames()) },
 	"half a second take, of a longer range": func(s *shot) {

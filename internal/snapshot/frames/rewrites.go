@@ -110,7 +110,9 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 		return oldest.WrittenIndex != 0 && m.Removals.PreviousIndex > oldest.WrittenIndex && realm.Ino(m.Ino).Shard() == realm.Ino(oldest.Ino).Shard()
 	}
 	completed := slices.MaxFunc(slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return m != oldest && twice(m) }), byAge)
-	return s.replacedLate(t, earlier, func(m *member) bool { return m != oldest && m.Rewrites > 0 && twice(m) && !m.removedBefore(completed.Entry) })
+	return s.replacedLate(t, earlier, func(m *member) bool {
+		return m != oldest && m.Rewrites > 0 && twice(m) && !m.removedBefore(completed.Entry)
+	})
 }
 
 // replacedLate returns the frames that were replaced after all the others had been written, unless that mended them.

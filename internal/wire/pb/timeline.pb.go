@@ -797,7 +797,9 @@ type CreateSnapshotRequest struct {
 	Snapshot         *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                          // Without its sequence.
 	FlushNanoseconds int64                  `protobuf:"varint,3,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // First let reachable writers flush, for at most this long.
 	// The sequence of a snapshot that reserves the directory. That goes in the same step, and ENOENT says that it has gone before.
-	Replaces      uint64 `protobuf:"varint,630,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint64 `protobuf:"varint,630,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// From level 3 on: no snapshot is taken. This one gets the name, if it is destined for that.
+	Confirms      *DeleteSnapshotRequest `protobuf:"bytes,760,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *CreateSnapshotRequest) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *CreateSnapshotRequest) GetConfirms() *DeleteSnapshotRequest {
+	if x != nil {
+		return x.Confirms
+	}
+	return nil
 }
 
 type DeleteSnapshotRequest struct {
@@ -2551,12 +2560,13 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x17\n" +
 	"\x04user\x18\x05 \x01(\rH\x00R\x04user\x88\x01\x01B\a\n" +
-	"\x05_user\"\xb9\x01\n" +
+	"\x05_user\"\xf6\x01\n" +
 	"\x15CreateSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12+\n" +
 	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\x12\x1b\n" +
-	"\breplaces\x18\xf6\x04 \x01(\x04R\breplaces\"\xa6\x01\n" +
+	"\breplaces\x18\xf6\x04 \x01(\x04R\breplaces\x12;\n" +
+	"\bconfirms\x18\xf8\x05 \x01(\v2\x1e.realmfs.DeleteSnapshotRequestR\bconfirms\"\xa6\x01\n" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2764,40 +2774,41 @@ var file_timeline_proto_depIdxs = []int32{
 	29, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	10, // 5: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
 	35, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	10, // 7: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	35, // 8: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	35, // 9: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	36, // 10: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	33, // 11: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	34, // 12: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	37, // 13: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	36, // 14: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	38, // 15: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	39, // 16: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	36, // 17: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	33, // 18: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	34, // 19: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	37, // 20: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	36, // 21: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	38, // 22: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	36, // 23: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	33, // 24: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	40, // 25: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 26: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	41, // 27: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
-	37, // 28: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 29: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	38, // 30: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	31, // 31: realmfs.MetaReport.program:type_name -> realmfs.Program
-	34, // 32: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	42, // 33: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 34: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	43, // 35: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 7: realmfs.CreateSnapshotRequest.confirms:type_name -> realmfs.DeleteSnapshotRequest
+	10, // 8: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	35, // 9: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	35, // 10: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	36, // 11: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	33, // 12: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	34, // 13: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	37, // 14: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	36, // 15: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	38, // 16: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	39, // 17: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	36, // 18: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	33, // 19: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	34, // 20: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	37, // 21: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	36, // 22: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	38, // 23: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	36, // 24: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	33, // 25: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	40, // 26: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	30, // 27: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	41, // 28: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	37, // 29: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 30: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	38, // 31: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	31, // 32: realmfs.MetaReport.program:type_name -> realmfs.Program
+	34, // 33: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	42, // 34: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 35: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	43, // 36: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

@@ -19,13 +19,16 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-func TestAFrameThatIsRemovedWithItsDirectoryAndRenderedAgainMixesATake(t *testing.T) {
+func TestAFrameThatIsPutAsideWithItsDirectoryAndRenderedAgainMixesATake(t *testing.T) {
 	known.Bug(t, "mixed-take-in-new-directories", func(t *testing.T) {
-		shot := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0)
+		shot := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0) + "/shot"
 		var picture bytes.Buffer
 		check(t, png.Encode(&picture, image.NewGray(image.Rect(0, 0, 1, 1))))
-		for _, frame := range []string{"/0001", "/0002", "/0001"} {
-			check(t, errors.Join(os.RemoveAll(shot+frame), os.Mkdir(shot+frame, 0o755)))
+		for i, frame := range []string{"/0001", "/0002", "/0001"} {
+			if i == 2 {
+				check(t, os.Rename(shot+frame, shot+"/../old"))
+			}
+			check(t, os.MkdirAll(shot+frame, 0o755))
 			write(t, shot+frame+"/beauty.png", picture.String())
 		}
 		wanted, err := frames.ParseSet("1-2")
