@@ -96,7 +96,7 @@ overwrite 3 4
 judged . mixed
 overwrite 1 2 3 4
 judged . safe
-overwrite 1 2
+overwrite 1
 judged . mixed
 
 # Only a snapshot of its former parent has the pass that a shot has lost.
@@ -108,6 +108,7 @@ render sq1/shot/depth 1 2
 await sq1 whole
 mv sq1/shot sq2
 await sq2 moved
+rmdir sq2/.snap/moved
 rm sq2/shot/depth.*
 mkdir sq2/.snap/lost
 fails 'shot/depth.#.png: has been emptied since snapshot "_whole_' realmfs snapshot frames sq2 lost
