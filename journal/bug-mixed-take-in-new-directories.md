@@ -8,7 +8,7 @@
 
 **Cause** A shard remembers a removed name by its directory's inode, and hands the count only to a file of its own.
 
-**Fix** None yet. A new directory could inherit its predecessor's vacancies, but the two may be on different shards. Both cases need the count to travel with a step across shards. That was not built.
+**Fix** None yet. We built one in which a new directory inherits the vacancies of the removed one with its name, within a shard. It failed on a real cluster and was taken out: the subdirectories of a wide directory are spread, and the new `0001` landed on another shard than the old. The count must live in the parent's entry and reach the check with a listing, or travel with the step across shards. Neither was built.
 Any snapshot of the first take shows the mixture, and so does `--since`.
 
 **Test** `TestAFrameThatIsRemovedWithItsDirectoryAndRenderedAgainMixesATake` in internal/lab/e2e/mounts, which is marked.

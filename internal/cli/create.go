@@ -76,8 +76,9 @@ It then takes a short look at the names, and warns of frames that are missing, e
 still being written. Only 'realmfs snapshot frames' tells whether it is safe to review.
 
 With --when-complete it first waits until the directory is safe to review, which takes
-a frame range. It then checks the snapshot itself. If a frame was touched in between,
-it deletes that snapshot and waits again. The exit code is 0 only for a safe snapshot.
+a frame range. It then checks the snapshot itself, which is called unchecked-TIME until it
+has passed. If a frame was touched in between, it deletes that snapshot if it may, and
+waits again. The exit code is 0 only for a safe snapshot.
 
 It waits for a second take to reach every frame, unless you give --mixed. Until that take
 has written its first frame, the old one is complete: give --since to wait for the new one.`,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 func renderFrames(t *testing.T, pass string, last int) {
@@ -40,6 +41,9 @@ func TestALimitedMountGivesNoKinderVerdict(t *testing.T) {
 	awaitText(t, "/proc/self/mounts", limited)
 	vendor := limited + "/show/vendor"
 	await(vendor+"/own", "by-the-range-above")
+	if audit := succeeds(t, "audit", "--dir", cluster.Dir); !strings.Contains(audit, realm.ProvisionalPrefix) || !strings.Contains(audit, "by-the-range-above") {
+		t.Errorf("the snapshots were not checked under provisional names:\n%s", audit)
+	}
 
 	check(t, os.Rename(show+"/house/given", show+"/vendor/given"))
 	labtest.Shell(t, vendor, "rm */depth.*; mkdir .snap/lost {own,given}/.snap/here")

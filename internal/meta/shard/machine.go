@@ -30,7 +30,7 @@
 //	D sequence                 empty: a snapshot that no recovery may bring back (see pb.ShardStanding)
 //	R reign                    the Raft index at which it ended (see wire.Includes)
 //	T session                  empty: its term may be running (see term_list.go)
-//	v dir name                 pb.Vacancy: a file or a directory has lost that name lately
+//	v dir name                 pb.Vacancy: a file has lost that name lately
 //	V slot                     the dir and name of a vacancy, by its number modulo maxVacancies
 //	H slot                     see replica.Digests
 //	W                          the cluster's secret (see package warrant)

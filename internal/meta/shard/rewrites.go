@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"syscall"
 
@@ -55,35 +54,21 @@ func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
 	isRenamed := func(other *pb.Part_EntryEdit) bool {
 		return other.Entry.Ino == edit.Was && !bytes.Contains(other.Entry.Name, name)
 	}
-	if u.level() < level.Three || edit.Entry.Type != 0 || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed) {
+	if u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed) {
 		return
 	}
 	file := u.Inode(was, realm.Live)
-	if was.IsDir() && file != nil && slices.ContainsFunc(part.Links, func(link *pb.Part_LinkEdit) bool { return link.Ino == edit.Was && link.To == 0 }) {
-		u.putVacancy(edit, &pb.Vacancy{Ino: cmp.Or(file.Forerunner, file.Ino), Index: u.totals.Index})
-	}
 	if file.GetMode()&syscall.S_IFMT != syscall.S_IFREG || file.Size == 0 && file.Rewrites+file.Removals == 0 {
 		return
 	}
-	vacancy := &pb.Vacancy{Ino: file.Ino, Index: u.totals.Index, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex}
+	u.totals.Vacancies++
+	vacancy := &pb.Vacancy{Number: u.totals.Vacancies, Ino: file.Ino, Index: u.totals.Index, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex}
 	if file.Size == 0 { // It was a placeholder, or its truncation has been counted.
 		vacancy.Removals, vacancy.Size = vacancy.Removals-1, file.ReplacedSize
 	} else if file.Abandoned {
 		vacancy.Size = 0
 	}
-	u.putVacancy(edit, vacancy)
-}
-
-// placeOf returns the key of a name's vacancy. A directory that was removed and made again has the same ones.
-func (u *update) placeOf(edit *pb.Part_EntryEdit) kv.Key {
-	return kv.Key(nil).Uint(cmp.Or(u.Inode(realm.Ino(edit.Dir), realm.Live).GetForerunner(), edit.Dir)).Bytes(edit.Entry.Name)
-}
-
-// putVacancy numbers a vacancy, and makes room for it.
-func (u *update) putVacancy(edit *pb.Part_EntryEdit, vacancy *pb.Vacancy) {
-	u.totals.Vacancies++
-	vacancy.Number = u.totals.Vacancies
-	place, slot := u.placeOf(edit), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
+	place, slot := kv.Key(nil).Uint(edit.Dir).Bytes(name), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
 	var oldest kv.Key
 	kv.Read(u.state, slot, func(value []byte) { oldest = u.keys.vacancies.Bytes(value) })
 	if oldest != nil && kv.Get[pb.Vacancy](u.state, oldest).GetNumber() == vacancy.Number-maxVacancies {
@@ -94,24 +79,20 @@ func (u *update) putVacancy(edit *pb.Part_EntryEdit, vacancy *pb.Vacancy) {
 }
 
 // fillVacancy hands on the count to a file to which a part gives a free name. One that has other names, and is the older, keeps its own.
-// A new directory gets the vacancies of the one that had its name.
 func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
-	kind := file.Mode & syscall.S_IFMT
-	if u.totals.Vacancies == 0 || kind != syscall.S_IFREG && kind != syscall.S_IFDIR {
+	if u.totals.Vacancies == 0 || file.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
 	for _, edit := range part.Entries {
-		if edit.Was != 0 || edit.Entry.Type != kind || edit.Entry.Ino != 0 && (edit.Entry.Ino != file.Ino || kind == syscall.S_IFDIR) {
+		if edit.Was != 0 || edit.Entry.Type != syscall.S_IFREG || edit.Entry.Ino != 0 && edit.Entry.Ino != file.Ino {
 			continue
 		}
-		key := u.keys.vacancies.Bytes(u.placeOf(edit))
+		key := u.keys.vacancies.Uint(edit.Dir).Bytes(edit.Entry.Name)
 		vacancy := kv.Get[pb.Vacancy](u.state, key)
-		if vacancy == nil || realm.Ino(vacancy.Ino).IsDir() != (kind == syscall.S_IFDIR) {
+		if vacancy == nil {
 			continue
 		}
-		if kv.Delete(u.state, key); kind == syscall.S_IFDIR {
-			file.Forerunner = vacancy.Ino
-		} else if vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
+		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
 			file.Removals, file.RemovedIndex = vacancy.Removals, vacancy.Index
 			if file.Rewrites == 0 {
 				file.ReplacedSize, file.PreviousIndex = vacancy.Size, vacancy.WrittenIndex

@@ -603,8 +603,6 @@ type Inode struct {
 	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
 	// From level 3 on: the written_index of the contents that were last replaced or removed under its name, or 0.
 	PreviousIndex uint64 `protobuf:"varint,760,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
-	// From level 3 on, of a directory: the first of the removed ones that had its name, whose vacancies it has. Or 0.
-	Forerunner uint64 `protobuf:"varint,761,opt,name=forerunner,proto3" json:"forerunner,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
@@ -862,13 +860,6 @@ func (x *Inode) GetRemovedIndex() uint64 {
 func (x *Inode) GetPreviousIndex() uint64 {
 	if x != nil {
 		return x.PreviousIndex
-	}
-	return 0
-}
-
-func (x *Inode) GetForerunner() uint64 {
-	if x != nil {
-		return x.Forerunner
 	}
 	return 0
 }
@@ -3111,8 +3102,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x80\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\t\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3149,10 +3139,7 @@ const file_types_proto_rawDesc = "" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
 	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12&\n" +
-	"\x0eprevious_index\x18\xf8\x05 \x01(\x04R\rpreviousIndex\x12\x1f\n" +
-	"\n" +
-	"forerunner\x18\xf9\x05 \x01(\x04R\n" +
-	"forerunner\x12\x18\n" +
+	"\x0eprevious_index\x18\xf8\x05 \x01(\x04R\rpreviousIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +
 	"\runnamed_since\x18\x9a\x02 \x01(\x04H\x00R\funnamedSince\x88\x01\x01\x12'\n" +

@@ -126,17 +126,3 @@ mkdir again/shot/render/.snap/lost
 fails 'depth.#.png: has been emptied since snapshot "whole"' realmfs snapshot frames again/shot/render lost
 render again/shot/render/depth 1 2
 await again/shot/render mended
-
-# Frames are removed with their directories, and no snapshot has the first take.
-mkdir "$A/own"
-cd "$A/own"
-realmfs snapshot range . 1-3
-anew() { for n; do rm -rf "$n" && mkdir -p "$n/left" && render "$n/left/beauty" "$n" "$n"; done; }
-anew 1 2 3
-judged . safe
-anew 1
-judged . mixed
-anew 2 3
-judged . safe
-anew 2
-judged . mixed
