@@ -307,6 +307,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery deleted what was left of users' snapshots, even held ones](bug-recovery-deletes-what-is-left-of-snapshots.md) | Fixed |
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
 | [A short outage of the servers cost a sound mount its mapped write](bug-ledger-outage-fails-a-mapped-write.md) | Fixed |
+| [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
+| [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
+| [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
+| [A remount let go of the lease over dirty mapped pages](bug-admin-remount-lets-go-of-dirty-mapped-pages.md) | Fixed |
+| [The upgrade's `remount` failed a mapping whose page another mount had written](bug-admin-upgrading-remount-fails-mapped-writes.md) | Fixed |
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
@@ -385,6 +390,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery served half of the first of two rollbacks, in a directory that had been moved out after both](bug-moved-out-of-an-earlier-torn-rollback.md) | Fixed |
 | [Moving or removing a directory hides its deeds from a limited supervisor](bug-moving-a-directory-hides-its-deeds.md) | Fixed |
 | [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Open |
+| [With `--kernel-cache`, a short pause gave old names, modes and bytes](bug-kernel-cache-is-wrong-after-a-pause.md) | Fixed |
+| [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Fixed |
 | [After a pause that its clocks did not show, an open descriptor read bytes that were overwritten long before](bug-paused-vm-reads-old-bytes.md) | Fixed |
 | [A user opened a file after another mount had closed its directory](bug-old-mode-of-a-directory.md) | Fixed |
 | [`df` showed a size of 0 on a new cluster, and after a change of leader](bug-df-shows-no-space.md) | Fixed |
@@ -401,10 +408,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | A limit |
 | [A mapping that began just after a fence got EBUSY from its close](bug-mapping-after-a-fence-gets-ebusy.md) | Fixed |
 | [A diff from a newer snapshot to an older one calls the wrong file changed](bug-check-backward-diff-blames-the-wrong-file.md) | Fixed |
-| [`mirror` and `sync` through a `--no-acls` source store wrong modes and ACLs, and succeed](bug-client-mirror-through-no-acls-changes-modes.md) | Open |
+| [`mirror` and `sync` through a `--no-acls` source stored wrong modes and ACLs, and succeeded](bug-client-mirror-through-no-acls-changes-modes.md) | Fixed |
 | [In a user's pinned task, `realmfs` commands ignore her supplementary groups](bug-client-pinned-commands-lose-the-users-groups.md) | Fixed |
 | [A mirror's copy lacked an empty directory called `.realmfs-sync-renames`](bug-copy-mirror-drops-directory-named-like-its-own.md) | Fixed |
-| [A previous version of a folder gives another folder's files](bug-copy-previous-version-shows-another-folder.md) | Open |
+| [A previous version of a folder gave another folder's files](bug-copy-previous-version-shows-another-folder.md) | Fixed |
 | [`sync` took a snapshot with wrong bytes once the last common one was deleted](bug-copy-sent-snapshot-keeps-old-bytes.md) | Fixed |
 | [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Open |
 | [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md) | Fixed |
@@ -414,8 +421,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Open |
 | [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
 | [`du --snapshots` says 0 B for a directory whose subdirectory has 4 MiB](bug-meta-du-snapshots-misses-a-moved-shot.md) | Open |
-| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
+| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Fixed |
 | [restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Open |
+| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
+| [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
 | [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Open |
@@ -510,7 +519,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 | [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Open |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
-| [One huge empty file stalls a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Open |
+| [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
+| [`sync` with a render credential left its destination reserved](bug-library-render-sync-leaves-destination-reserved.md) | Fixed |
+| [A mirror stopped for good once its credential was renewed under another name](bug-library-renewed-credential-stops-the-mirror.md) | Fixed |
+| [One huge empty file stalled a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Fixed |
 | [While the metas are away, SIGTERM does not end a `realmfs pin` that is starting](bug-core-pin-ignores-term-in-an-outage.md) | Fixed |
 | [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Open |
 | [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
@@ -601,14 +613,14 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Accepting a forced recovery left the cluster without any backup](bug-accepted-recovery-expires-the-last-backup.md) | Fixed |
 | [A read of a shared log gave this mount's append in place of another mount's bytes](bug-append-shows-at-a-former-end.md) | Fixed |
 | [Another mount's append landed in the middle of one `O_APPEND` write](bug-check-append-is-split-by-another.md) | Fixed |
-| [The documented failback never succeeds if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Open |
+| [The documented failback never succeeded if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Fixed |
+| [One file with many extended attributes stopped a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Fixed |
 | [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Fixed |
-| [One file with many extended attributes stops a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Open |
 | [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Open |
 | [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |
 | [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md) | Fixed |
 | [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
-| [A workstation cannot delete a snapshot that holds anything](bug-copy-samba-cannot-delete-a-snapshot.md) | Open |
+| [The manual said that a workstation can delete a snapshot](bug-copy-samba-cannot-delete-a-snapshot.md) | Fixed |
 | [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md) | Fixed |
 | [One mount in one shot passes a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Open |
 | [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md) | Open |
@@ -681,15 +693,12 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [After dead stores were removed, coded data was healthy but no longer survived two domains](bug-store-healthy-with-pieces-in-one-domain.md) | Fixed |
 | [After a coded cluster was shrunk, its stores were never safe to stop](bug-store-never-safe-to-stop-after-shrinking.md) | Fixed |
 | [A stripe was lost if more pieces than it has parity had one bad block each](bug-stripe-lost-to-scattered-bad-blocks.md) | Fixed |
-| [A supervisor's credential can release anybody's hold in its subtrees, and delete the snapshot](bug-supervisor-releases-any-hold.md) | Open |
 | [A pinned task that is ended during an outage leaves the whole node stuck](bug-task-killed-in-an-outage-leaves-mount-stuck.md) | Fixed |
 | [A failed task's moved directory gives everybody EIO, and no reset helps](bug-task-moved-directory-gives-everybody-eio.md) | Fixed |
 | [In a pinned task, `sync` refused trees that are apart](bug-user-pinned-task-cannot-sync.md) | Fixed |
 | [A supervisor's credential can release anybody's hold in its subtrees, and delete the snapshot](bug-supervisor-releases-any-hold.md) | Fixed |
-| [A pinned task that is ended during an outage leaves the whole node stuck](bug-task-killed-in-an-outage-leaves-mount-stuck.md) | Open |
-| [A failed task's moved directory gives everybody EIO, and no reset helps](bug-task-moved-directory-gives-everybody-eio.md) | Open |
 | [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Open |
-| [`warm` exits with 0 and leaves out files whose directory is renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Open |
+| [`warm` exited with 0 and left out files whose directory was renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Fixed |
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Open |

@@ -13,7 +13,6 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/handover"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
-	"github.com/realmfs/realmfs/internal/mount/kernelcache"
 )
 
 // Takeover is a mount that an earlier program has handed over (remount.go).
@@ -61,7 +60,6 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 		l.log.Warn("a remount has failed, and this program has taken the mount back", "error", outcome.Failure)
 	}
 	owner.Go(func() {
-		l.regainLeases()
 		select {
 		case <-listed:
 			l.remounts.finish(outcome)
@@ -122,9 +120,6 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	if saved.StandIn != nil {
 		n.standIn = &standIn{r.table.Find(saved.StandIn.Usual), saved.StandIn.FormerNames}
 	}
-	if saved.OverdueAt != nil && r.kept != nil {
-		n.keptName = kernelcache.OverdueName(*saved.OverdueAt)
-	}
 	if n.acl.lastAsked.Store(saved.ACLAsked); saved.ACL != nil {
 		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed})
 	}
@@ -140,6 +135,9 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	r.mappings.Restore(&n.mapped, saved.Mapped, r.state.Originals, mappedNode{r.fileSystem, n})
 	for handle := range saved.Pages.Handles {
 		r.restoreHandle(n, handle)
+	}
+	if !r.state.LendsPages && n.mapped.MayHaveWrites() {
+		r.restored.HasPages(n.ID)
 	}
 }
 
