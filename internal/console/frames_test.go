@@ -117,6 +117,10 @@ func TestAFrameIsReadWithoutAListingOfItsDirectory(t *testing.T) {
 				t.Errorf("snapshot %d is %s", i, got)
 			}
 		}
+		earlier, err := l.FindSnapshot(ctx, client.Root, "1")
+		must(t, err)
+		unlisted := newSnapshotTree(ctx, subject{link: l, Snapshot: earlier, dir: client.Root})
+		must(t, errors.Join(unlisted.Read("shot/0001/beauty.png", func(frames.File) error { return nil }), unlisted.Probe("shot/0002/beauty.png", 0)))
 
 		must(t, errors.Join(l.FS().Rename(ctx, "shot", "trash", 0), l.FS().Mkdir(ctx, "shot", 0o755)))
 		must(t, errors.Join(l.FS().WriteFile(ctx, "shot/fog.1.png", frame.Bytes()), l.FS().WriteFile(ctx, "shot/fog.2.png", frame.Bytes())))
