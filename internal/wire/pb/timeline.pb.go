@@ -75,7 +75,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type OpenSessionRequest struct {
@@ -327,16 +327,17 @@ type HeartbeatRequest struct {
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
 	// losses are reported. The answer is then not FENCED.
-	Stuck         bool      `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Client        string    `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
-	HoldUps       []string  `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
-	Resets        uint64    `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
-	Pass          []byte    `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
-	Saves         []byte    `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"`        // Since the last heartbeat, one byte each (see package latency).
-	Activity      *Activity `protobuf:"bytes,300,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
-	RosterVersion uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stuck          bool      `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client         string    `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
+	HoldUps        []string  `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
+	Resets         uint64    `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
+	Pass           []byte    `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Saves          []byte    `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"`        // Since the last heartbeat, one byte each (see package latency).
+	Activity       *Activity `protobuf:"bytes,300,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
+	RosterVersion  uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	UsesSiteCaches bool      `protobuf:"varint,391,opt,name=uses_site_caches,json=usesSiteCaches,proto3" json:"uses_site_caches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -439,6 +440,13 @@ func (x *HeartbeatRequest) GetRosterVersion() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetUsesSiteCaches() bool {
+	if x != nil {
+		return x.UsesSiteCaches
+	}
+	return false
+}
+
 type HeartbeatReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *MapChange             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`                               // Always set; without records if nothing is new.
@@ -454,8 +462,10 @@ type HeartbeatReply struct {
 	AllowanceBytes uint64 `protobuf:"varint,280,opt,name=allowance_bytes,json=allowanceBytes,proto3" json:"allowance_bytes,omitempty"`
 	// The next heartbeat may come so much later than wire.HeartbeatEvery. The session's time runs from then.
 	RestMilliseconds uint32 `protobuf:"varint,240,opt,name=rest_milliseconds,json=restMilliseconds,proto3" json:"rest_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With `uses_site_caches` and TLS, from level 3: the warrant.AttestKey by which all that comes from a cache must be checked.
+	AttestKey     []byte `protobuf:"bytes,391,opt,name=attest_key,json=attestKey,proto3" json:"attest_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -563,6 +573,13 @@ func (x *HeartbeatReply) GetRestMilliseconds() uint32 {
 		return x.RestMilliseconds
 	}
 	return 0
+}
+
+func (x *HeartbeatReply) GetAttestKey() []byte {
+	if x != nil {
+		return x.AttestKey
+	}
+	return nil
 }
 
 type SessionsRequest struct {
@@ -1704,7 +1721,7 @@ func (x *AcceptRecoveryRequest) GetKeepBackups() bool {
 	return false
 }
 
-// CallBack has a meta node knock at a store's address. Only the process with that nonce answers a knock.
+// CallBack has a server knock at a store's address. Only the process with that nonce answers a knock.
 type CallBackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1801,6 +1818,50 @@ func (x *CallBackReply) GetFailure() string {
 	return ""
 }
 
+type SecretReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's. It is empty if none of the node's replicas has it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecretReply) Reset() {
+	*x = SecretReply{}
+	mi := &file_timeline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecretReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecretReply) ProtoMessage() {}
+
+func (x *SecretReply) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecretReply.ProtoReflect.Descriptor instead.
+func (*SecretReply) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SecretReply) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // A meta node reports every wire.HeartbeatEvery.
 type MetaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1821,7 +1882,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1894,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1907,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1937,7 +1998,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2010,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2023,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -2003,7 +2064,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2076,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2089,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{24}
+	return file_timeline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -2126,7 +2187,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2199,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2212,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25}
+	return file_timeline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -2209,7 +2270,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2282,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2295,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{26}
+	return file_timeline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -2274,7 +2335,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2347,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2360,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{27}
+	return file_timeline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -2322,7 +2383,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2395,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2463,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2475,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2574,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb4\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xdf\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
@@ -2525,7 +2586,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12.\n" +
 	"\bactivity\x18\xac\x02 \x01(\v2\x11.realmfs.ActivityR\bactivity\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xfb\x02\n" +
+	" \x01(\x04R\rrosterVersion\x12)\n" +
+	"\x10uses_site_caches\x18\x87\x03 \x01(\bR\x0eusesSiteCaches\"\x9b\x03\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -2539,7 +2601,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12(\n" +
 	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\x12,\n" +
-	"\x11rest_milliseconds\x18\xf0\x01 \x01(\rR\x10restMilliseconds\"'\n" +
+	"\x11rest_milliseconds\x18\xf0\x01 \x01(\rR\x10restMilliseconds\x12\x1e\n" +
+	"\n" +
+	"attest_key\x18\x87\x03 \x01(\fR\tattestKey\"'\n" +
 	"\x0fSessionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"\x89\x02\n" +
 	"\rSessionsReply\x128\n" +
@@ -2656,7 +2720,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\")\n" +
 	"\rCallBackReply\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\tR\afailure\"\xc2\x02\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"%\n" +
+	"\vSecretReply\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xc2\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2719,7 +2785,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2744,66 +2810,67 @@ var file_timeline_proto_goTypes = []any{
 	(*AcceptRecoveryRequest)(nil),  // 20: realmfs.AcceptRecoveryRequest
 	(*CallBackRequest)(nil),        // 21: realmfs.CallBackRequest
 	(*CallBackReply)(nil),          // 22: realmfs.CallBackReply
-	(*MetaReport)(nil),             // 23: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 24: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 25: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 26: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 27: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
-	(*Program)(nil),                // 31: realmfs.Program
-	(*Activity)(nil),               // 32: realmfs.Activity
-	(*MapChange)(nil),              // 33: realmfs.MapChange
-	(*Cluster)(nil),                // 34: realmfs.Cluster
-	(*Snapshot)(nil),               // 35: realmfs.Snapshot
-	(*LogPoint)(nil),               // 36: realmfs.LogPoint
-	(*Recovery)(nil),               // 37: realmfs.Recovery
-	(*Backups)(nil),                // 38: realmfs.Backups
-	(*StoreStatus)(nil),            // 39: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 40: realmfs.ExpiringCredential
-	(*UnreachableStore)(nil),       // 41: realmfs.UnreachableStore
-	(*Seat)(nil),                   // 42: realmfs.Seat
-	(*Session)(nil),                // 43: realmfs.Session
+	(*SecretReply)(nil),            // 23: realmfs.SecretReply
+	(*MetaReport)(nil),             // 24: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 25: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 26: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 27: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 28: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 29: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 30: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 31: realmfs.TimelineStatus.Restore
+	(*Program)(nil),                // 32: realmfs.Program
+	(*Activity)(nil),               // 33: realmfs.Activity
+	(*MapChange)(nil),              // 34: realmfs.MapChange
+	(*Cluster)(nil),                // 35: realmfs.Cluster
+	(*Snapshot)(nil),               // 36: realmfs.Snapshot
+	(*LogPoint)(nil),               // 37: realmfs.LogPoint
+	(*Recovery)(nil),               // 38: realmfs.Recovery
+	(*Backups)(nil),                // 39: realmfs.Backups
+	(*StoreStatus)(nil),            // 40: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 41: realmfs.ExpiringCredential
+	(*UnreachableStore)(nil),       // 42: realmfs.UnreachableStore
+	(*Seat)(nil),                   // 43: realmfs.Seat
+	(*Session)(nil),                // 44: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	31, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
-	32, // 1: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
-	33, // 2: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	34, // 3: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	29, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	32, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
+	33, // 1: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
+	34, // 2: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	35, // 3: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	30, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	10, // 5: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	35, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	36, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	12, // 7: realmfs.CreateSnapshotRequest.confirms:type_name -> realmfs.DeleteSnapshotRequest
 	10, // 8: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	35, // 9: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	35, // 10: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	36, // 11: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	33, // 12: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	34, // 13: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	37, // 14: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	36, // 15: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	38, // 16: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	39, // 17: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	36, // 18: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	33, // 19: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	34, // 20: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	37, // 21: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	36, // 22: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	38, // 23: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	36, // 24: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	33, // 25: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	40, // 26: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 27: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	41, // 28: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
-	37, // 29: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 30: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	38, // 31: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	31, // 32: realmfs.MetaReport.program:type_name -> realmfs.Program
-	34, // 33: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	42, // 34: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	36, // 9: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	36, // 10: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	37, // 11: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	34, // 12: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	35, // 13: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	38, // 14: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	37, // 15: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	39, // 16: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	40, // 17: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	37, // 18: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	34, // 19: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	35, // 20: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	38, // 21: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	37, // 22: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	39, // 23: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	37, // 24: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	34, // 25: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	41, // 26: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	31, // 27: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	42, // 28: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	38, // 29: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 30: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	39, // 31: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 32: realmfs.MetaReport.program:type_name -> realmfs.Program
+	35, // 33: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	43, // 34: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
 	0,  // 35: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	43, // 36: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	44, // 36: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -2822,7 +2889,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[9].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[24].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[25].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2834,7 +2901,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

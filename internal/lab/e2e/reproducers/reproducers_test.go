@@ -24,7 +24,6 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
-	"core-rollback-lets-a-second-holder-take-a-lock",
 }
 
 func TestReproducers(t *testing.T) {
