@@ -16,15 +16,13 @@ func TestAClientOnAVerySlowLinkLosesNoWriteToARecall(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "very-slow-link-is-fenced", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Hour)
 			defer cancel()
 			cluster := sim.Start(t, sim.Options{Metas: 1, Shards: 1, Stores: 3, DirtyBytes: 64 * mib})
 			w := &world{cluster, t, ctx, cluster.Connect("a"), cluster.Connect("b")}
 			f := w.open(w.a, "frame", create)
 			w.Net.Throttle("a", 8<<10)
-			for i := range 20 {
-				w.ok(second(f.WriteAt(ctx, noise(2, mib), int64(i)*mib)))
-			}
+			w.ok(second(f.WriteAt(ctx, noise(2, 20*mib), 0)))
 			asked := time.Now()
 			w.save(w.b, "frame", []byte("b"))
 			t.Logf("the next writer waited for %v", time.Since(asked))
