@@ -69,7 +69,7 @@ const (
 func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
-		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListOwn, opProbe, opGivenUp, opQuotas, opQuotasBelow,
+		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListPast, opProbe, opGivenUp, opQuotas, opQuotasBelow,
 		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether, opStopReceiving,
 	}, op)
 }
@@ -92,6 +92,7 @@ type message struct {
 	// of them, which come first, are predecessors.
 	Predecessors int
 	Counters     *client.Counters
+	Provisional  bool `json:",omitzero"`
 
 	// For the Desk.
 	Token     uint64
@@ -179,7 +180,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	}
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
-		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
+		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin, Provisional: in.Provisional, Confirms: in.Snapshot.unpack()})
 	case opReceive:
 		out.Snapshot.Snapshot, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
 	case opStopReceiving:
@@ -196,7 +197,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Snapshot.Snapshot, err = dir.Release(name, in.From)
 	case opHoldFor, opReleaseFor:
 		err = dir.SetHoldOf(in.Holder, name, in.From, in.Operation == opHoldFor)
-	case opList, opListOwn:
+	case opList, opListPast:
 		err = serveList(in, &out, dir)
 	case opCounters:
 		out.Counters = new(dir.Counters())
@@ -250,8 +251,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 
 func serveList(in message, out *message, dir Directory) error {
 	list := dir.Snapshots
-	if in.Operation == opListOwn {
-		list = dir.OwnSnapshots
+	if in.Operation == opListPast {
+		list = func(after uint64, limit int) ([]client.Snapshot, bool, error) { return dir.Past(in.From, after, limit) }
 	}
 	page, more, err := list(in.After, pageSize)
 	out.More = more
@@ -264,7 +265,24 @@ func serveList(in message, out *message, dir Directory) error {
 // CreateSnapshot takes a snapshot of a directory. If flush is not 0, reachable
 // writers first get that long to commit what they have not confirmed.
 func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, error) {
-	out, err := call(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush})
+	return create(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush})
+}
+
+// CreateProvisional is CreateSnapshot with client.SnapshotOptions.Provisional.
+func CreateProvisional(dir, name string, flush time.Duration) (client.Snapshot, error) {
+	return create(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush, Provisional: true})
+}
+
+// ConfirmName gives a result of CreateProvisional its name, unless it has that.
+func ConfirmName(dir, name string, s client.Snapshot) (client.Snapshot, error) {
+	if s.Name == name {
+		return s, nil
+	}
+	return create(dir, message{dir: s.Dir, Operation: opCreate, Name: []byte(name), Snapshot: snapshot{s, []byte(s.Name)}})
+}
+
+func create(dir string, in message) (client.Snapshot, error) {
+	out, err := call(dir, in)
 	if err != nil {
 		return client.Snapshot{}, err
 	}
