@@ -1,0 +1,27 @@
+# What the fixes of level 3 cost
+
+ced2b657 and c2842dfe took turns, three times each, on a virtual machine with 32 cores that ran nothing else:
+
+    RUNS=1 SYSTEMS="new new-vm pinned" SCALE=0.2 SETTLE=0.5 scripts/compare DIR burst tasks
+
+Times are in ms, in the order of the runs. No run had a wrong answer or an error.
+
+| | Mode | ced2b657 | c2842dfe | Ratio of medians |
+|---|---|--:|--:|--:|
+| The main job's p99 | Leases | 38, 46, 38 | 45, 44, 45 | 1.16 |
+| | Default | 135, 55, 56 | 61, 63, 62 | 1.10 |
+| Its longest save | Leases | 49, 58, 43 | 58, 55, 60 | 1.19 |
+| | Default | 184, 70, 78 | 82, 84, 79 | 1.05 |
+| A first task | Leases | 552, 729, 568 | 638, 613, 574 | 1.08 |
+| | Default | 1,568, 1,189, 1,373 | 1,471, 1,479, 1,318 | 1.07 |
+| | Pinned | 157, 163, 152 | 159, 167, 155 | 1.01 |
+| A third task | Leases | 600, 387, 426 | 471, 445, 392 | 1.04 |
+| | Default | 1,308, 1,134, 1,147 | 1,169, 1,205, 1,210 | 1.05 |
+| | Pinned | 49, 44, 48 | 38, 51, 34 | 0.79 |
+
+Saves seem 10 to 20% slower, but every new median except that of the longest save with leases lies within the old runs' range. The disk was also slower in the new runs: fio gave 2,469 to 2,684 MiB/s, against 2,840 to 3,116.
+
+The counts are steadier. Unpinned tasks make as many requests and calls as before. A warm pinned task makes 592 requests for 568, and 77 calls to servers for 39.
+
+The largest costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
+The fixes were not timed one by one. Each bug's file has its other costs.
