@@ -22,4 +22,6 @@ The last release takes back all that the kernel keeps before it hands over. It a
 
 **Test** `TestTheKernelAsksForEveryLiveNameWhateverTheOptions` in `internal/lab/e2e/mounts`, which fails on ced2b657.
 
+**What failed** The flag first printed a notice, which a rehearsal took for a failure, so `remount` refused such mounts. An independent tester of upgrades (a model) found that. `TestRemount` uses the flag again.
+
 **Cost** By the last release's figures, an unpinned warm task goes from 136 to 445 ms on such a mount. Pinned, it takes 49 ms.

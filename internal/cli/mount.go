@@ -97,7 +97,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "rely on no clock, and ask the servers once in every call, even with --read-leases")
 	// 'realmfs remount' passes on the arguments of a mount of the last release.
 	flags.BoolVar(&connect.ReadLeases, "kernel-cache", false, "")
-	_ = flags.MarkDeprecated("kernel-cache", "it now means --read-leases")
+	_ = flags.MarkHidden("kernel-cache")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")

@@ -67,7 +67,7 @@ func (s *store) encode(ctx context.Context, request *pb.EncodeRequest) (*pb.Enco
 	if err != nil {
 		return nil, err
 	}
-	reply, stored, err := s.stagePieces(ctx, stripe, pieces, atOnce)
+	reply, stored, err := s.stagePieces(ctx, stripe, pieces, atOnce, request.Grows)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (s *store) readEntry(ctx context.Context, entry *pb.Stripe_Entry) (*fetched
 }
 
 // stagePieces puts each piece in its column. It also returns, by slot, what a read of each piece then gives.
-func (s *store) stagePieces(ctx context.Context, stripe *pb.Stripe, pieces [][]byte, atOnce int) (_ *pb.EncodeReply, stored [][]byte, _ error) {
+func (s *store) stagePieces(ctx context.Context, stripe *pb.Stripe, pieces [][]byte, atOnce int, grows bool) (_ *pb.EncodeReply, stored [][]byte, _ error) {
 	cluster, reply := s.ledger.currentMap(), &pb.EncodeReply{Stripe: stripe}
 	stored, busy := make([][]byte, len(pieces)), make([]bool, len(pieces))
 	calls, ctx := errgroup.WithContext(ctx)
@@ -152,7 +152,7 @@ func (s *store) stagePieces(ctx context.Context, stripe *pb.Stripe, pieces [][]b
 		holder := &pb.Staged_Holder{Store: member.Id}
 		reply.Holders = append(reply.Holders, holder)
 		calls.Go(func() error {
-			request := &pb.PutCopyRequest{Version: piece, Context: contextAt(stripe, slot), Checksums: wire.Checksums(pieces[slot]), Optional: true}
+			request := &pb.PutCopyRequest{Version: piece, Context: contextAt(stripe, slot), Checksums: wire.Checksums(pieces[slot]), Optional: true, Grows: grows}
 			put, err := s.sendCopy(ctx, member, request, pieces[slot])
 			if err == nil {
 				holder.Incarnation, busy[slot] = put.Incarnation, put.Busy
@@ -203,7 +203,7 @@ func (s *store) putCopy(ctx context.Context, request *pb.PutCopyRequest, data []
 		return nil, nil, wire.Malformed("no version has %d bytes", len(data))
 	case !slices.Equal(wire.Checksums(data), request.Checksums):
 		return nil, nil, wire.Unavailable("the bytes of version %+v do not match their checksums", id)
-	case request.Optional && !s.engine.CanSpareRoom():
+	case request.Optional && !s.engine.CanSpareRoom(), request.Grows && !s.engine.CanGiveRoom():
 		return nil, nil, s.failure(id, fmt.Errorf("%w, or too nearly so for coding", engine.ErrNoSpace))
 	}
 	if err := s.stage(newFetched(id, &pb.ReadReply{Length: uint32(len(data)), Context: request.Context}, data, request.Checksums).whole); err != nil {

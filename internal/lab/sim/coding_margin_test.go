@@ -174,3 +174,17 @@ func TestEveryStoreIsSafeToStopAfterShrinking(t *testing.T) {
 		}
 	})
 }
+
+func TestANarrowerCodeBesideABackupLeavesRoomForSaves(t *testing.T) {
+	t.Parallel()
+	small := func(k int) (string, int64) { return fmt.Sprint("rack", k), 32 << 20 }
+	withColdStore(t, Options{Stores: 6, Shards: 1, Place: small}, func(s *coldStore) {
+		s.fill("/a", 120, 250_000, 250_000)
+		s.code()
+		_, err := s.createBackup(s.ctx, simdisk.New(DiskCapacity), "/vault", 1)
+		s.must(err)
+		stopAll(s.Stores[4:])
+		time.Sleep(3 * time.Minute)
+		s.fill("/b", 8, 250_000, 250_000)
+	})
+}

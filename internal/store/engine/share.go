@@ -29,6 +29,14 @@ func (e *Engine) Measure(id ID) (length uint32, used []Block, _ error) {
 	return v.length, used, nil
 }
 
+// CanGiveRoom reports whether new writes could still take an eighth of the store. Work that gives nothing back must leave them that.
+func (e *Engine) CanGiveRoom() bool {
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.roomBeside(0) >= s.capacity/8
+}
+
 // CanSpareRoom reports whether at least half of the margin is free. Work that will give back more than it takes may use the other half.
 func (e *Engine) CanSpareRoom() bool {
 	s := &e.space

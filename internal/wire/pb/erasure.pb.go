@@ -611,6 +611,7 @@ type EncodeRequest struct {
 	MapPosition   uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	Urgent        bool                   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"` // The versions have lost their parity.
 	Busy          bool                   `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`     // Clients were writing when the last stripe was made.
+	Grows         bool                   `protobuf:"varint,640,opt,name=grows,proto3" json:"grows,omitempty"` // The stripe takes more room than it will free.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +670,13 @@ func (x *EncodeRequest) GetUrgent() bool {
 func (x *EncodeRequest) GetBusy() bool {
 	if x != nil {
 		return x.Busy
+	}
+	return false
+}
+
+func (x *EncodeRequest) GetGrows() bool {
+	if x != nil {
+		return x.Grows
 	}
 	return false
 }
@@ -741,6 +749,7 @@ type PutCopyRequest struct {
 	Context       *Context               `protobuf:"bytes,3,opt,name=context,proto3" json:"context,omitempty"`
 	Checksums     []uint32               `protobuf:"fixed32,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	Optional      bool                   `protobuf:"varint,5,opt,name=optional,proto3" json:"optional,omitempty"` // It is refused if room is short.
+	Grows         bool                   `protobuf:"varint,640,opt,name=grows,proto3" json:"grows,omitempty"`     // As in EncodeRequest. It is refused unless it leaves room for saves.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +815,13 @@ func (x *PutCopyRequest) GetChecksums() []uint32 {
 func (x *PutCopyRequest) GetOptional() bool {
 	if x != nil {
 		return x.Optional
+	}
+	return false
+}
+
+func (x *PutCopyRequest) GetGrows() bool {
+	if x != nil {
+		return x.Grows
 	}
 	return false
 }
@@ -1237,22 +1253,24 @@ const file_erasure_proto_rawDesc = "" +
 	"\vSharedBlock\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x14\n" +
-	"\x05users\x18\x03 \x01(\rR\x05users\"\x87\x01\n" +
+	"\x05users\x18\x03 \x01(\rR\x05users\"\x9e\x01\n" +
 	"\rEncodeRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x16\n" +
 	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12\x12\n" +
-	"\x04busy\x18\x04 \x01(\bR\x04busy\"|\n" +
+	"\x04busy\x18\x04 \x01(\bR\x04busy\x12\x15\n" +
+	"\x05grows\x18\x80\x05 \x01(\bR\x05grows\"|\n" +
 	"\vEncodeReply\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x120\n" +
 	"\aholders\x18\x02 \x03(\v2\x16.realmfs.Staged.HolderR\aholders\x12\x12\n" +
-	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xb8\x01\n" +
+	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xcf\x01\n" +
 	"\x0ePutCopyRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x1c\n" +
 	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12\x1a\n" +
-	"\boptional\x18\x05 \x01(\bR\boptional\"D\n" +
+	"\boptional\x18\x05 \x01(\bR\boptional\x12\x15\n" +
+	"\x05grows\x18\x80\x05 \x01(\bR\x05grows\"D\n" +
 	"\fPutCopyReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\bR\x04busyB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"

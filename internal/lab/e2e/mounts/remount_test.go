@@ -60,7 +60,7 @@ func sessionsOf(t *testing.T, cluster *local.Cluster) (sessions string) {
 func TestRemount(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	for _, flag := range []string{"--no-read-leases", "--read-leases"} {
+	for _, flag := range []string{"--no-read-leases", "--kernel-cache"} { // The latter means --read-leases, and comes with an upgraded mount.
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
 			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {

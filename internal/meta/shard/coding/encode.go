@@ -115,7 +115,9 @@ func (p *pass) encode(ctx context.Context, cluster *placement.Map, set placement
 	ctx, cancel := context.WithTimeout(ctx, encodeLimit)
 	defer cancel()
 	encoder := cluster.Store(set[stripe.Rotation].Members[0])
-	return wire.Encode.Call(ctx, p.node, encoder.Address, &pb.EncodeRequest{Stripe: stripe, MapPosition: uint64(cluster.Position), Urgent: p.urgent, Busy: p.busy.Load()})
+	return wire.Encode.Call(ctx, p.node, encoder.Address, &pb.EncodeRequest{
+		Stripe: stripe, MapPosition: uint64(cluster.Position), Urgent: p.urgent, Busy: p.busy.Load(), Grows: p.growing,
+	})
 }
 
 // setChooser remembers which sets can take stripes under one map.

@@ -29,6 +29,7 @@ type pass struct {
 	backups []realm.Position
 	newest  uint64 // Stripes from this id on are the pass's own.
 	urgent  bool   // It is rescuing versions, and gives way to nothing.
+	growing bool   // Its new stripes take more room than they free.
 
 	scanning time.Duration // How long it has read records.
 	turnEnds time.Time

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -99,7 +98,7 @@ func uselessAmong(s State, stripe *pb.Stripe, missing []*pb.Version) (useless []
 	if stripe == nil || len(givenUpSlots(s.Reader, stripe)) <= int(stripe.ParityColumns) {
 		return nil
 	}
-	backedUp := slices.ContainsFunc(s.Backups(), func(cut realm.Position) bool { return uint64(cut) > stripe.Born })
+	backedUp := isBackedUp(stripe, s.Backups())
 	for slot, piece := range placement.Pieces(stripe) {
 		// A version that has been deleted, and not rescued, may be lost to a backup. That is for an operator to see.
 		read := slot < len(stripe.Entries) && (!stripe.Entries[slot].Dead || backedUp && s.VersionOf(piece) == nil)

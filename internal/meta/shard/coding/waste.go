@@ -7,6 +7,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -34,6 +35,7 @@ type weighed struct {
 	exposed bool // It lacks a piece for good.
 	unfit   bool // It is exposed, or has another width than new stripes.
 	loose   bool
+	grows   bool // Moving it to another width adds bytes: that is narrower, or a backup keeps this stripe.
 	bare    bool // It has no descriptions.
 }
 
@@ -51,8 +53,13 @@ func (p *pass) weighedStripes(ctx context.Context) iter.Seq[weighed] {
 			return w, w.expired || len(givenUp) <= int(stripe.ParityColumns)
 		}
 		w := weigh(stripe, givenUp, p.width)
+		w.grows = w.live*int64(p.width.Parity) > (w.dead+w.parity)*int64(p.width.Data) || isBackedUp(stripe, p.backups)
 		return w, len(w.movable) > 0
 	})
+}
+
+func isBackedUp(stripe *pb.Stripe, backups []realm.Position) bool {
+	return slices.ContainsFunc(backups, func(cut realm.Position) bool { return uint64(cut) > stripe.Born })
 }
 
 func givenUpSlots(r records.Reader, stripe *pb.Stripe) (slots []int) {
@@ -161,11 +168,14 @@ func (p *pass) tendStripes(ctx context.Context, s *stripeSurvey) {
 		return
 	}
 	moving := batch[*pb.Stripe_Entry]{size: stripesPerWindow * p.width.Data, use: func(entries []*pb.Stripe_Entry) { p.code(ctx, arrange(entries, p.width)) }}
-	exposed := batch[*pb.Stripe_Entry]{size: moving.size, use: func(entries []*pb.Stripe_Entry) {
-		p.urgent = true
-		moving.use(entries)
-		p.urgent = false
-	}}
+	movingAs := func(mode *bool) batch[*pb.Stripe_Entry] {
+		return batch[*pb.Stripe_Entry]{size: moving.size, use: func(entries []*pb.Stripe_Entry) {
+			*mode = true
+			moving.use(entries)
+			*mode = false
+		}}
+	}
+	exposed, growing := movingAs(&p.urgent), movingAs(&p.growing)
 	loose := batch[weighed]{size: stripesPerWindow, use: func(stripes []weighed) { p.code(ctx, merge(stripes, p.width)) }}
 	for w := range p.weighedStripes(ctx) {
 		switch {
@@ -174,6 +184,8 @@ func (p *pass) tendStripes(ctx context.Context, s *stripeSurvey) {
 			p.propose(ctx, &pb.StripeCommand{What: &pb.StripeCommand_Drop{Drop: w.id}})
 		case w.exposed:
 			exposed.add(w.movable...)
+		case w.unfit && w.grows:
+			growing.add(w.movable...)
 		case s.choose(w):
 			moving.add(w.movable...)
 		case w.loose:
@@ -182,6 +194,7 @@ func (p *pass) tendStripes(ctx context.Context, s *stripeSurvey) {
 	}
 	exposed.flush()
 	moving.flush()
+	growing.flush()
 	loose.flush()
 }
 
