@@ -101,6 +101,7 @@ type Client struct {
 	sockets *transport.Network // Set if the client made its own network.
 	router  *wire.Router
 	stores  *stores.Pool
+	disk    *diskcache.Cache // The reader closes it. Nil for none.
 	reader  *reader.Reader
 	poke    chan struct{} // Asks for a heartbeat now.
 	staging chan struct{} // One token for each object that is being staged.
@@ -158,11 +159,17 @@ type Client struct {
 
 // Connect finds the cluster and opens a session. The context bounds only that.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	return connect(ctx, config, transport.Identity{}, func(c *Client) error { return c.openFirstSession(ctx) })
+	return connect(ctx, config, beginning{openDisk: diskcache.Open}, func(c *Client) error { return c.openFirstSession(ctx) })
+}
+
+// beginning is what differs between a new client and one that takes over.
+type beginning struct {
+	identity transport.Identity
+	openDisk func(string, int64, *slog.Logger) (*diskcache.Cache, error)
 }
 
 // connect calls a function that gives the client its session, once it has found the cluster.
-func connect(ctx context.Context, config Config, earlier transport.Identity, getSession func(*Client) error) (*Client, error) {
+func connect(ctx context.Context, config Config, how beginning, getSession func(*Client) error) (*Client, error) {
 	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
 		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
 	}
@@ -182,7 +189,7 @@ func connect(ctx context.Context, config Config, earlier transport.Identity, get
 	c.tree = newTree(c)
 	if config.Network == nil {
 		var err error
-		if c.sockets, err = transport.Reopen(config.Credential, earlier); err != nil {
+		if c.sockets, err = transport.Reopen(config.Credential, how.identity); err != nil {
 			return nil, err
 		}
 		config.Network = c.sockets
@@ -194,22 +201,22 @@ func connect(ctx context.Context, config Config, earlier transport.Identity, get
 	c.stores.GivenUp = c.isGivenUp
 	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
 	c.stores.Unreachable = c.tellUnreachable
-	if err := c.start(ctx, node, getSession); err != nil {
+	if err := c.start(ctx, node, how, getSession); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
 	return c, nil
 }
 
-func (c *Client) start(ctx context.Context, node *wire.Node, getSession func(*Client) error) (err error) {
+func (c *Client) start(ctx context.Context, node *wire.Node, how beginning, getSession func(*Client) error) (err error) {
 	reading := reader.Config{
 		Count: c.countRead, Fetch: c.fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
-		reading.Disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
+		reading.Disk, err = how.openDisk(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
 		if err != nil {
 			return fmt.Errorf("cannot keep a cache in %s: %w", c.config.CacheDir, err)
 		}
 	}
-	c.reader = reader.New(c.ctx, reading)
+	c.disk, c.reader = reading.Disk, reader.New(c.ctx, reading)
 	node.SetCluster(c.config.Cluster)
 	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
 		return err

@@ -81,6 +81,12 @@ type OriginState struct {
 // ErrBusy says that a client cannot be frozen yet, and is working towards that.
 var ErrBusy = errors.New("changes are still on their way to the servers")
 
+// errDiskBusy is an ErrBusy with another cause.
+type errDiskBusy struct{}
+
+func (errDiskBusy) Error() string { return "the disk of its cache does not answer" }
+func (errDiskBusy) Unwrap() error { return ErrBusy }
+
 // Frozen is a client that does nothing until Thaw. All its methods, and those of its files, wait meanwhile.
 type Frozen struct {
 	State  State
@@ -119,6 +125,8 @@ func (c *Client) Freeze(files map[uint64]*File, knowsLentPages bool) (*Frozen, e
 	err := c.mayFreezeLocked(files)
 	if err == nil && !c.drainLocked(len(files), knowsLentPages) {
 		err = ErrBusy
+	} else if err == nil && !c.disk.TryPause() {
+		err = errDiskBusy{}
 	}
 	if err != nil {
 		c.mu.Unlock()
@@ -132,7 +140,10 @@ func (c *Client) Freeze(files map[uint64]*File, knowsLentPages bool) (*Frozen, e
 }
 
 // Thaw lets the client go on. Its state must not be resumed afterwards.
-func (z *Frozen) Thaw() { z.client.mu.Unlock() }
+func (z *Frozen) Thaw() {
+	z.client.disk.Resume()
+	z.client.mu.Unlock()
+}
 
 // drainLocked starts to commit all and to give up the write leases. It reports whether nothing is left.
 func (c *Client) drainLocked(handles int, keepsPages bool) (isIdle bool) {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/client/internal/diskcache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -29,7 +30,7 @@ func Restore(ctx context.Context, config Config, state *State) (*Successor, erro
 	r := &Successor{state: state, Files: map[uint64]*File{}}
 	config.Cluster = state.Cluster
 	config.Metas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Metas, state.Metas)))) // The first ones may have been replaced.
-	_, err := connect(ctx, config, state.Identity, func(c *Client) error {
+	_, err := connect(ctx, config, beginning{state.Identity, diskcache.Reopen}, func(c *Client) error {
 		r.Client = c
 		return r.restore()
 	})

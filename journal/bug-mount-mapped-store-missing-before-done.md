@@ -22,7 +22,7 @@ A change waits for another client's lease on a mapped file, however long that ta
 on the same mount may then wait too. But a fault may cost time, and not a right answer. A snapshot itself still gives up, and then lacks only unconfirmed writes.
 
 Other users' changes [now wait too](bug-limit-done-without-other-users-mapped-write.md). What is left:
-- A truncation by `truncate` or `ftruncate`, or a cached write, cannot follow the mapped writes to its own file. The kernel blocks that file's write-backs or pages until the answer.
+- A truncation by `truncate` or `ftruncate` cannot follow the mapped writes to its own file. The kernel blocks that file's write-backs until the answer.
   It does follow those to other files, except that of two such changes at once, the later does not wait for the earlier one's file.
 - Before Linux 6.16, writes whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
 - The order among mapped writes. The kernel does not record it.
@@ -47,4 +47,7 @@ After that, five processes mixed stores, truncations, `O_TRUNC`, `O_SYNC` writes
 Nothing hung, and none of 4,600 snapshots had half a write or a marker without its store. By reading, a change that is stuck took a thread for its file, so 10,000 stuck changes beside as many mapped files could have ended the mount.
 At most 2,048 files are now synced at once (`TestManyWaitsTogetherTakeABoundedNumberOfThreads`). Beyond that, a snapshot through that mount waits its turn too.
 
-`TestASynchronousWriteFollowsMappedWritesToItsOwnFile` is marked. The case of kernels before 6.16 has no test, since it needs such a kernel.
+A cached write now follows the mapped writes to its own file too (`TestASynchronousWriteFollowsMappedWritesToItsOwnFile`). The kernel holds up only the piece's own pages, so the mount syncs those around them,
+at the cost of one more open for each piece. For a truncation, `FUSE_NOTIFY_RETRIEVE` was weighed and not built: a page that is still being filled could pass for a written one. Holding the commit back until a marker is left to try.
+
+`TestATruncationFollowsMappedWritesToItsOwnFile` is marked. The case of kernels before 6.16 has no test, since it needs such a kernel.

@@ -59,3 +59,7 @@ Since pages are lent [under the lease](mapped-pages-under-the-lease.md), another
 | Weighed, and not built | Why not |
 |---|---|
 | Cached handles for every `O_RDWR` open, so that no `mmap` drops pages | Every plain `read` through such a descriptor would then take the write lease, and could give zeros. |
+| EINTR for an untraced read after any drop of written pages | Nothing says when a read pinned its pages, so every reader of the mount would get it, and few repeat a file's `read`. |
+
+**Tried for containers, and taken out** Searching the host's procfs for the threads that are reading the file. The marked test then passed. But while any file was mapped, each read of 4 KiB took 121 to 135 ms in place of 0.5,
+on a busy machine with 3,200 threads (three runs of 50). One SQLite database would stop a node's renders. Remembering the last reader would miss a second one of the same bytes.

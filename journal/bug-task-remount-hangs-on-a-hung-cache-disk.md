@@ -1,6 +1,6 @@
 # With a hung cache disk, `remount` stops the mount and gets it fenced
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -19,6 +19,8 @@ A mount serves on while the disk of its `--cache-dir` hangs. `realmfs remount` t
 1. The exec (internal/mount/remount.go:117) waits in the kernel for all other threads to end. A writer of the disk cache cannot. Nothing checks for those before the exec.
 2. With no write under way, the new program waits in `diskcache.Open` (client/internal/diskcache/cache.go:118) before it serves. The rehearsal leaves the cache out (internal/cli/remount.go:98).
 
-**Proposed fix** Count the cache's disk calls like `kernelCalls`, and refuse while one is under way. Open the cache in the background in a takeover. Not tried. Refusing only while the cache is busy would pass, and leave the second cause.
+**Fix** All of the cache's work on its disk passes a gate, which a remount must close. If a call stays under way, the remount is refused. The new program waits half a second for the cache to open, and then serves without it until it has.
 
-**Test** `TestReproducers/task-remount-hangs-on-a-hung-cache-disk`, which is expected to fail.
+**Test** `TestARemountWaitsForNoHungCacheDisk`. The reproducer says "right".
+
+**Cost** A remount waits for the cache's present calls.

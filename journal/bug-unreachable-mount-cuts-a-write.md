@@ -1,6 +1,6 @@
 # A mount that cannot reach itself lets a snapshot hold half a write
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -8,6 +8,10 @@
 
 **Cause** Such a mount can send no [marker](marker.md), so it takes a second of silence for the end of a write.
 
-**What is left to try** Committing, and then stopping, once the mount has lost its private copy.
+**Fix** The marker goes through the writer's own descriptor, which the mount opens in procfs. Stopping the mount would have failed every program that a lazy unmount leaves running.
 
-**Test** `TestAMountThatCannotReachItselfCutsNoWrite` is expected to fail.
+**What is left to try** A mount that cannot see its callers either still guesses. It could search the host's procfs, or refuse writes that may have a second piece. The last page and the permissions could use a caller's descriptor too.
+
+**Test** `TestAMountThatCannotReachItselfCutsNoWrite`. `TestAMountThatCannotReachItselfCutsNoUnseenWrite` is expected to fail.
+
+**Cost** On such a mount, each marker looks through the writer's descriptors.

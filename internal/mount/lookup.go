@@ -38,6 +38,8 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
+	} else if r.mayHaveLeftRemoved() {
+		return r.stale()
 	}
 	claim, isClaim := control.ParseClaim(name)
 	if isClaim && r.node.ID.SnapDir {

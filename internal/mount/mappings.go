@@ -50,7 +50,7 @@ func (r *request) awaitMappedWrites() error {
 	return r.awaitMappedWritesFor(mapped.Change{SkipsOtherWriters: r.node.ID.SnapDir})
 }
 
-// awaitMappedWritesOfOthers is for a truncation or a cached write, during which the kernel cannot write its file back.
+// awaitMappedWritesOfOthers is for a truncation, during which the kernel cannot write its file back.
 func (r *request) awaitMappedWritesOfOthers() error {
 	return r.awaitMappedWritesFor(mapped.Change{Blocks: &r.node.mapped})
 }
@@ -74,7 +74,8 @@ func (r *request) awaitMappedWritesFor(change mapped.Change) error {
 func (r *request) awaitMappedWritesBefore(in *fuse.WriteIn, c *run) (*run, error) {
 	var change mapped.Change
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		change.Blocks = &r.node.mapped
+		piece := spans.Of(in.Offset, in.Offset+uint64(in.Size)).WholePages()
+		change.Blocks, change.SyncRest = &r.node.mapped, func() { _ = mappedNode{r.fileSystem, r.node}.syncAround(piece) }
 	}
 	for patience := piecePatience; c.hasEarlierPiece() && !r.mappings.IsEmpty() && r.ctx.Err() == nil; patience *= 2 {
 		ctx, cancel := context.WithTimeout(r.ctx, patience)
@@ -105,13 +106,16 @@ type mappedNode struct {
 var errUnpinned = errors.New("the mount cannot reach its files without the lock of its top")
 
 // Sync opens the file, since FUSE has no message that writes pages back and keeps them.
-func (m mappedNode) Sync() error {
+func (m mappedNode) Sync() error { return m.syncAround(spans.Span{}) }
+
+// syncAround leaves out some pages, whose bytes the mount has yet to accept.
+func (m mappedNode) syncAround(spared spans.Span) error {
 	f := m.fs
 	if !f.self.pinned.isOpen() {
 		return errUnpinned // The change that waits may hold that lock.
 	}
 	own := &ownOpen{released: make(chan struct{})}
-	err := f.self.call(m.node, func(path string) error { return f.ownOpens.sync(path, own) })
+	err := f.self.call(m.node, func(path string) error { return f.ownOpens.sync(path, own, spared) })
 	if err != nil || !own.seen.Load() || !f.kernel.CopiesWriteBacks() {
 		return err
 	}
@@ -149,13 +153,16 @@ type ownOpen struct {
 func isOwn(handle uint64) bool { return handle >= device.OwnHandles }
 
 // sync needs a thread to itself.
-func (all *ownOpens) sync(path string, own *ownOpen) error {
+func (all *ownOpens) sync(path string, own *ownOpen, spared spans.Span) error {
 	thread := uint32(unix.Gettid())
 	all.byThread.Store(thread, own)
 	defer all.byThread.Delete(thread)
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
-		_ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) // The write-backs report their own errors.
+		if spared.Start > 0 { // A length of 0 means all the rest.
+			_ = unix.SyncFileRange(fd, 0, int64(spared.Start), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		}
+		_ = unix.SyncFileRange(fd, int64(spared.End), 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) // The write-backs report their own errors.
 		unix.Close(fd)
 	}
 	return err

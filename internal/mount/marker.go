@@ -61,7 +61,11 @@ func (c *run) sendMarker() {
 	defer c.node.ownCalls.Add(-1)
 	f.markers <- struct{}{}
 	defer func() { <-f.markers }()
-	if fd, err := f.self.open(c.node); err == nil {
+	fd, err := f.self.open(c.node)
+	if err != nil { // The mount is left only in a container, say. The writer can still reach the file.
+		fd, err = caller.OpenWritten(c.thread, f.kernel.Number(), inodeNumber(c.node.ID))
+	}
+	if err == nil {
 		defer unix.Close(fd)
 		c.locked(func() { c.marker.fd, c.marker.sent = fd, time.Now() })
 		f.client.ReviewRun(c) // The size may tell already.

@@ -306,7 +306,10 @@ type writeBackFile struct {
 func (f writeBackFile) Write(ctx context.Context, w client.Write) (int64, error) {
 	all := &f.node.runs
 	all.mu.Lock()
-	if len(all.cachedWriters) > 0 && all.lockHolders == 0 {
+	c, start := all.current, uint64(w.Offset)
+	// While a piece awaits its answer, the kernel has copied nothing beyond it.
+	isApart := c != nil && c.inFlight > 0 && !c.unordered && (start >= c.end || start+uint64(len(w.Data)) <= c.start)
+	if len(all.cachedWriters) > 0 && all.lockHolders == 0 && !isApart {
 		if all.current == nil {
 			all.current = &run{fs: f.fs, node: f.node}
 		}

@@ -40,6 +40,8 @@ const (
 	maxReads = 32
 	// patience is how long Get and Close wait for the disk.
 	patience = 2 * time.Second
+	// reopenPatience is how long Reopen does.
+	reopenPatience = 500 * time.Millisecond
 	// restAfterFailure is how long nothing is written after a write has failed.
 	restAfterFailure = 5 * time.Second
 )
@@ -74,6 +76,7 @@ type Cache struct {
 	log   *slog.Logger
 	root  atomic.Pointer[os.Root] // Nil while the directory cannot be opened.
 
+	gate    gate
 	reads   chan struct{} // One token for each read that is under way.
 	overdue atomic.Int32  // Reads that Get has given up, and that have yet to end.
 
@@ -108,6 +111,15 @@ type postponement struct {
 // Open creates the directory if need be. It refuses one that is unsafe or that makes no
 // sense. If only the disk is at fault, it returns a cache that keeps trying.
 func Open(path string, limit int64, log *slog.Logger) (*Cache, error) {
+	return openUntil(nil, path, limit, log)
+}
+
+// Reopen is Open for a program whose callers are waiting. If the disk hangs, the cache is empty until that answers.
+func Reopen(path string, limit int64, log *slog.Logger) (*Cache, error) {
+	return openUntil(time.After(reopenPatience), path, limit, log)
+}
+
+func openUntil(late <-chan time.Time, path string, limit int64, log *slog.Logger) (*Cache, error) {
 	if limit < MinBytes {
 		return nil, fmt.Errorf("its size must be at least %d MiB: %w", MinBytes>>20, syscall.EINVAL)
 	}
@@ -115,7 +127,21 @@ func Open(path string, limit int64, log *slog.Logger) (*Cache, error) {
 		path: path, limit: limit, log: log, reads: make(chan struct{}, maxReads),
 		queue: make(chan fill, queueLength), postponed: make(chan *postponement, maxPostponed),
 	}
-	root, err := openPrivate(path)
+	started := make(chan error, 1)
+	c.workers.Go(func() { started <- c.start() })
+	select {
+	case err := <-started:
+		if err != nil {
+			return nil, err
+		}
+	case <-late:
+		c.workers.Go(func() { c.noteFailure(nil, <-started) })
+	}
+	return c, nil
+}
+
+func (c *Cache) start() error {
+	root, err := c.openRoot()
 	switch {
 	case err == nil:
 		c.root.Store(root)
@@ -123,7 +149,7 @@ func Open(path string, limit int64, log *slog.Logger) (*Cache, error) {
 	case isDiskFault(err):
 		c.noteFailure(nil, err)
 	default:
-		return nil, err
+		return err
 	}
 	for range writers {
 		c.workers.Go(c.writeLoop)
@@ -131,7 +157,12 @@ func Open(path string, limit int64, log *slog.Logger) (*Cache, error) {
 	for range refetchers {
 		c.workers.Go(c.refetchLoop)
 	}
-	return c, nil
+	return nil
+}
+
+func (c *Cache) openRoot() (*os.Root, error) {
+	defer c.gate.enter()()
+	return openPrivate(c.path)
 }
 
 func isDiskFault(err error) bool {
@@ -191,6 +222,7 @@ func (c *Cache) Get(ctx context.Context, key Key) (data []byte, found bool) {
 
 // find looks in the entry of the whole version, and then in one of just the range.
 func (c *Cache) find(root *os.Root, key Key) []byte {
+	defer c.gate.enter()()
 	whole := key.Whole()
 	data := c.readOrRemove(root, entryOf(whole), key.Offset, key.Length)
 	if data == nil && key != whole {
@@ -305,6 +337,7 @@ func (c *Cache) tryWrite(f fill) bool {
 // write gives a file its name last, so that no reader takes it for a damaged one.
 // A file that a crash has left unfinished is evicted like any other.
 func (c *Cache) write(root *os.Root, e entry, data []byte) error {
+	defer c.gate.enter()()
 	unfinished := fmt.Sprintf("%s.%x", e.path(), rand.Uint64())
 	file, err := c.create(root, e.bucket(), unfinished, headerSize+int64(len(data)))
 	if file == nil {
@@ -333,7 +366,7 @@ func (c *Cache) writableRoot() *os.Root {
 	if time.Now().Before(c.retryAt) {
 		return nil
 	}
-	root, err := openPrivate(c.path)
+	root, err := c.openRoot()
 	c.failure, c.retryAt = err, time.Now().Add(restAfterFailure)
 	c.replaceRoot(root)
 	return root

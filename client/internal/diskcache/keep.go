@@ -51,6 +51,7 @@ func (c *Cache) has(key Key) bool {
 	if root == nil {
 		return false
 	}
+	defer c.gate.enter()()
 	_, err := root.Lstat(entryOf(key).path())
 	return err == nil
 }

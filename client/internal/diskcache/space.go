@@ -129,12 +129,16 @@ func (c *Cache) create(root *os.Root, bucket uint8, name string, size int64) (fi
 // recountAll corrects counts that a power cut has left too low, and applies a size that has
 // been reduced. It takes the lock for one bucket at a time, so that writes go on.
 func (c *Cache) recountAll(root *os.Root) error {
+	step := func(change func(*space) error) error {
+		defer c.gate.enter()()
+		return withSpace(root, change)
+	}
 	for bucket := 0; bucket < buckets && !c.closing.Load(); bucket++ {
-		if err := withSpace(root, func(s *space) error { return s.recount(uint8(bucket), func(candidate) {}) }); err != nil {
+		if err := step(func(s *space) error { return s.recount(uint8(bucket), func(candidate) {}) }); err != nil {
 			return err
 		}
 	}
-	return withSpace(root, func(s *space) error { return s.shrinkTo(c.limit) })
+	return step(func(s *space) error { return s.shrinkTo(c.limit) })
 }
 
 // shrinkTo evicts until the cache holds no more than a limit, and the disk has its reserve.

@@ -52,6 +52,8 @@ type member struct {
 type Change struct {
 	// Blocks is the file whose write-backs the kernel holds up until the change has been answered, if any.
 	Blocks *File
+	// SyncRest, if set, is Inode.Sync for those of that file's pages that are not held up.
+	SyncRest func()
 	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
 	SkipsOtherWriters bool
 	// FailsAtOtherWriter ends the wait with ErrOtherWriter at such a file.
@@ -104,6 +106,11 @@ func (s *Set) Await(ctx context.Context, change Change) error {
 	if len(todo) == 0 {
 		return nil
 	}
+	if change.SyncRest != nil && change.Blocks.MayHaveWrites() {
+		if err := s.syncRest(ctx, change.SyncRest); err != nil {
+			return err
+		}
+	}
 	w := wait{Change: change}
 	if change.Blocks != nil {
 		w.ticket = s.tickets.Add(1)
@@ -122,6 +129,22 @@ func (s *Set) Await(ctx context.Context, change Change) error {
 		}
 	}
 	return nil
+}
+
+func (s *Set) syncRest(ctx context.Context, sync func()) error {
+	done := make(chan struct{})
+	go func() { // It ends with the kernel's connection at the latest.
+		s.syncs <- struct{}{}
+		sync()
+		<-s.syncs
+		close(done)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // beginSync returns a channel that is closed at the end of a Sync that began after the call.

@@ -13,34 +13,19 @@ import (
 
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
-func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
+func TestNoUnseenReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
-		playAll(t, scenario{"read", func(t *testing.T, d dirs) {
-			shot := holdShot(t, d)
-			check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
-			if notes, _ := os.ReadFile(from(shot, "/../notes")); string(notes) == "sq1" {
-				t.Error("the former parent's notes were read")
-			}
-		}})
-	})
+	needRoot(t)
+	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { playInContainers(t, scenario{"read", testReadAboveRemoved}) })
 }
 
-func TestAMountThatCannotReachItselfCutsNoWrite(t *testing.T) {
+func TestAMountThatCannotReachItselfCutsNoUnseenWrite(t *testing.T) {
 	needRoot(t)
-	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) {
-		cluster, d := startAsRoot(t, 2)
-		top := open(t, d.b, unix.O_PATH)
-		detachSecondMount(t, cluster)
-		file := open(t, from(top, "/frame"), os.O_CREATE|os.O_WRONLY)
-		source, play := stallingWrite(t)
-		play(func() error { _, err := file.Write(source); return err }, func() error { return os.Mkdir(from(top, "/.snap/during"), 0o755) })
-		if size := len(read(t, d.a+"/.snap/during/frame")); size != 0 {
-			t.Errorf("the snapshot holds %d bytes of %d", size, len(source))
-		}
-	})
+	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) { testWriteOnDetachedMount(t, startInContainers(t)) })
 }
 
 func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
@@ -72,11 +57,16 @@ func TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid(t *testing.T) {
 	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) { playInContainers(t, scenario{"write", testWriteByMember}) })
 }
 
-func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
+func TestAnUnseenRootNeedsItsCapabilityWithoutTheHostsProcfs(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	known.RacyBug(t, "unseen-root-passes-for-the-former-owner", func(t *testing.T) {
-		playInContainers(t, scenario{"fchmod", testRootAsFormerOwner})
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+		proc := t.TempDir()
+		check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
+		blind := mountInPidNamespace(t, cluster, "--host-proc", proc)
+		check(t, unix.Unmount(proc, unix.MNT_DETACH))
+		testRootAsFormerOwner(t, dirs{cluster.MountPath(0), blind})
 	})
 }
 

@@ -46,16 +46,9 @@ func TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange(t *testing.T) 
 	})
 }
 
-func TestASynchronousWriteFollowsMappedWritesToItsOwnFile(t *testing.T) {
-	known.Bug(t, "mount-mapped-store-missing-before-done", func(t *testing.T) {
-		playAll(t, scenario{"another page", func(t *testing.T, d dirs) {
-			write(t, d.a+"/frame", strings.Repeat(".", 2*page))
-			file := open(t, d.a+"/frame", os.O_RDWR|os.O_SYNC)
-			mapShared(t, file, page)[0] = 'x'
-			writeAt(t, file, page, "done")
-			check(t, os.Mkdir(d.b+"/.snap/done", 0o755))
-			wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
-		}})
+func TestATruncationFollowsMappedWritesToItsOwnFile(t *testing.T) {
+	known.RacyBug(t, "mount-mapped-store-missing-before-done", func(t *testing.T) {
+		testChangeOfMappedFile(t, func(file *os.File) error { return file.Truncate(page) })
 	})
 }
 

@@ -209,3 +209,21 @@ func TestAChangeFollowsAnotherUsersMappedWrites(t *testing.T) {
 		wantFile(t, d.b+"/.snap/done/frame", "pixels")
 	}})
 }
+
+func TestASynchronousWriteFollowsMappedWritesToItsOwnFile(t *testing.T) {
+	t.Parallel()
+	testChangeOfMappedFile(t, func(file *os.File) error {
+		_, err := file.WriteAt([]byte("done"), page)
+		return err
+	})
+}
+
+func testChangeOfMappedFile(t *testing.T, change func(*os.File) error) {
+	playAll(t, scenario{"another page", func(t *testing.T, d dirs) {
+		write(t, d.a+"/frame", string(make([]byte, 2*page)))
+		file := open(t, d.a+"/frame", os.O_RDWR|os.O_SYNC)
+		mapShared(t, file, page)[0] = 'x'
+		check(t, errors.Join(change(file), os.Mkdir(d.b+"/.snap/done", 0o755)))
+		wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
+	}})
+}

@@ -1,0 +1,52 @@
+package mounts
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	playAll(t, scenario{"read", testReadAboveRemoved})
+}
+
+func testReadAboveRemoved(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
+	if notes, _ := os.ReadFile(from(shot, "/../notes")); string(notes) == "sq1" {
+		t.Error("the former parent's notes were read")
+	}
+	wantErrno(t, syscall.Stat(from(shot, "/notes"), new(syscall.Stat_t)), syscall.ENOENT)
+	check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
+	wantFile(t, d.b+"/sq1/notes", "sq1")
+}
+
+func TestAMountThatCannotReachItselfCutsNoWrite(t *testing.T) {
+	needProcfs(t)
+	cluster, _ := startAsRoot(t, 2)
+	testWriteOnDetachedMount(t, cluster)
+}
+
+func testWriteOnDetachedMount(t *testing.T, cluster *local.Cluster) {
+	top := open(t, cluster.MountPath(1), unix.O_PATH)
+	detachSecondMount(t, cluster)
+	file := open(t, from(top, "/frame"), os.O_CREATE|os.O_WRONLY)
+	source, play := stallingWrite(t)
+	play(func() error { _, err := file.Write(source); return err }, func() error { return os.Mkdir(from(top, "/.snap/during"), 0o755) })
+	if size := len(read(t, cluster.MountPath(0)+"/.snap/during/frame")); size != 0 {
+		t.Errorf("the snapshot holds %d bytes of %d", size, len(source))
+	}
+}
+
+func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needHostProc(t)
+	playInContainers(t, scenario{"fchmod", testRootAsFormerOwner})
+}
