@@ -479,7 +479,8 @@ func (g *guests) tendGuest(m *Machine, s *guest) {
 }
 
 // tend counts a tick, and returns the sessions that have ignored a recall for too long.
-// An outage excuses all, and a missing store those that attend. Time on a slow link does not count.
+// An outage excuses all, and a missing store those that attend. Time for which a holder says that it is
+// held up does not count, up to sendingLimit. Nor does it beyond that while a store is down, which may have the only copy of a base.
 func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm.Session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -489,10 +490,11 @@ func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm
 	maps.DeleteFunc(g.spills, func(_ uint64, spilled *spill) bool { return spilled.age() })
 	excused := len(g.recalls) > 0 && outage()
 	hindered := len(g.recalls) > 0 && degraded()
+	storeDown := len(g.recalls) > 0 && slices.ContainsFunc(m.cluster.GroupsAndColumns(), m.cluster.Degraded)
 	for ino, recall := range g.recalls {
 		holder := g.sessions[recall.holder]
 		attends := holder.attends()
-		if attends && holder.sending && recall.spared < ticksIn(sendingLimit) {
+		if attends && holder.sending && (storeDown || recall.spared < ticksIn(sendingLimit)) {
 			recall.spared++
 		} else {
 			recall.ticks++

@@ -141,6 +141,11 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	if len(l.clusterMap().Groups) == 0 {
 		return nil, wire.Unavailable("the cluster is new, and waits for its first three stores; if it is not, its meta nodes lack their directories")
 	}
+	if !wire.Trusted(wire.Caller(ctx)) { // Only the stores may know that it has been revoked (see adoptNote).
+		if err := l.checkMostStoresJoined(); err != nil {
+			return nil, err
+		}
+	}
 	if err := wire.CheckMountFloor(l.router.Cluster(), wire.LevelOf(request.Program)); err != nil {
 		return nil, err
 	}
@@ -216,6 +221,9 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
 		reply.AllowanceBytes = l.spare / allowanceOneIn / uint64(len(l.machine.sessions)+1) // The caller may be about to open one.
+		if request.UsesSiteCaches && l.machine.level() >= level.Three && !wire.Trusted(wire.Caller(ctx)) {
+			reply.AttestKey = l.key.AttestKey()
+		}
 		l.saves.Add(time.Now(), request.Saves)
 		switch {
 		case id == 0:

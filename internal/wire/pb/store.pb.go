@@ -615,6 +615,7 @@ func (x *ProspectRequest) GetStore() uint32 {
 type ProspectReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Good          bool                   `protobuf:"varint,1,opt,name=good,proto3" json:"good,omitempty"`
+	Ample         bool                   `protobuf:"varint,2,opt,name=ample,proto3" json:"ample,omitempty"` // Much room is free, and only reservations keep it from a new write.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +657,13 @@ func (x *ProspectReply) GetGood() bool {
 	return false
 }
 
+func (x *ProspectReply) GetAmple() bool {
+	if x != nil {
+		return x.Ample
+	}
+	return false
+}
+
 // Read answers with exactly that version, or fails with LACKS. The bulk is
 // short only where the version ends.
 type ReadRequest struct {
@@ -667,6 +675,7 @@ type ReadRequest struct {
 	MapPosition   uint64                 `protobuf:"varint,201,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A proxy that does not know the group waits for a map as new as this.
 	Store         uint32                 `protobuf:"varint,202,opt,name=store,proto3" json:"store,omitempty"`                                // If set, only that store fails with LACKS. Another may have taken its address.
 	Reader        uint64                 `protobuf:"fixed64,250,opt,name=reader,proto3" json:"reader,omitempty"`                             // From a site cache: the serial number of the credential whose permit it passes on.
+	Attest        bool                   `protobuf:"varint,391,opt,name=attest,proto3" json:"attest,omitempty"`                              // From level 3, with the range of a whole object: the answer is the version's attestation, as if that were its bytes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +757,13 @@ func (x *ReadRequest) GetReader() uint64 {
 		return x.Reader
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
 }
 
 type ReadReply struct {
@@ -1051,11 +1067,13 @@ type StoreStatus struct {
 	ProxyReads  uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
 	// Pieces that it had when it joined, that no stripe names, and that it cannot yet let go.
 	// Each column that it has yet to compare with the shards adds 1.
-	UnsettledPieces uint64   `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
-	Clock           int64    `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"` // In seconds since 1970.
-	Program         *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	UnsettledPieces uint64 `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
+	// Forgotten stripes with a version whose piece is gone, and which it has yet to decode or to find a place for.
+	UndecodedStripes uint64   `protobuf:"varint,391,opt,name=undecoded_stripes,json=undecodedStripes,proto3" json:"undecoded_stripes,omitempty"`
+	Clock            int64    `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"` // In seconds since 1970.
+	Program          *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -1280,6 +1298,13 @@ func (x *StoreStatus) GetProxyReads() uint64 {
 func (x *StoreStatus) GetUnsettledPieces() uint64 {
 	if x != nil {
 		return x.UnsettledPieces
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetUndecodedStripes() uint64 {
+	if x != nil {
+		return x.UndecodedStripes
 	}
 	return 0
 }
@@ -1626,9 +1651,10 @@ const file_store_proto_rawDesc = "" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x120\n" +
 	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\rR\x05store\"#\n" +
+	"\x05store\x18\x05 \x01(\rR\x05store\"9\n" +
 	"\rProspectReply\x12\x12\n" +
-	"\x04good\x18\x01 \x01(\bR\x04good\"\xb4\x02\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\x12\x14\n" +
+	"\x05ample\x18\x02 \x01(\bR\x05ample\"\xcd\x02\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -1636,7 +1662,8 @@ const file_store_proto_rawDesc = "" +
 	"\x05route\x18\xc8\x01 \x01(\x0e2\x1a.realmfs.ReadRequest.RouteR\x05route\x12\"\n" +
 	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\x12\x15\n" +
 	"\x05store\x18\xca\x01 \x01(\rR\x05store\x12\x17\n" +
-	"\x06reader\x18\xfa\x01 \x01(\x06R\x06reader\"B\n" +
+	"\x06reader\x18\xfa\x01 \x01(\x06R\x06reader\x12\x17\n" +
+	"\x06attest\x18\x87\x03 \x01(\bR\x06attest\"B\n" +
 	"\x05Route\x12\n" +
 	"\n" +
 	"\x06DIRECT\x10\x00\x12\x15\n" +
@@ -1665,7 +1692,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xbe\a\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xec\a\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1702,7 +1729,8 @@ const file_store_proto_rawDesc = "" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
 	"proxyReads\x12*\n" +
-	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12\x15\n" +
+	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12,\n" +
+	"\x11undecoded_stripes\x18\x87\x03 \x01(\x04R\x10undecodedStripes\x12\x15\n" +
 	"\x05clock\x18\xd6\x03 \x01(\x03R\x05clock\x12+\n" +
 	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
