@@ -13,9 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Snapshot describes a snapshot as seen from a directory that it holds.
@@ -31,12 +33,17 @@ type Snapshot struct {
 	Remains   bool   `json:",omitzero"` // A forced recovery has found a part of it lost.
 	Origin    uint64 `json:",omitzero"` // See SnapshotOptions,
 	Reserves  bool   `json:",omitzero"` // for this too.
+	// Withheld says that the credential's subtrees hide it, and that only its Sequence is given. See PastAfter.
+	Withheld bool `json:",omitzero"`
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
 }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
+	if snapshot.GetSequence() != 0 && snapshot.GetDir() == 0 {
+		return Snapshot{Sequence: snapshot.Sequence, Withheld: true}
+	}
 	name := string(snapshot.GetName())
 	if snapshot.GetDir() != from {
 		name = fmt.Sprintf("_%s_%d", name, snapshot.GetDir())
@@ -87,6 +94,10 @@ type SnapshotOptions struct {
 	Reserves bool
 	// Replaces is the sequence of the directory's reserving snapshot, which goes in the same step. If it has gone before, the call gives ENOENT.
 	Replaces uint64
+	// Provisional takes it under another name, which the result shows. A cluster below format level 3 disregards that.
+	Provisional bool
+	// Confirms is a provisional snapshot that was taken for this name. It gets the name, and no other is taken.
+	Confirms Snapshot
 }
 
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
@@ -97,10 +108,19 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 	}
 	c.awaitFinished(ctx)
 	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin, Reserves: options.Reserves}
+	if options.Provisional && roster.Level(c.router.Cluster()) >= level.Three {
+		snapshot.Name, snapshot.Destined = []byte(realm.ProvisionalPrefix+TimeName(time.Now())), snapshot.Name
+	}
+	var confirms *pb.DeleteSnapshotRequest
+	if was := options.Confirms; was.Sequence != 0 {
+		c.mu.Lock()
+		confirms = &pb.DeleteSnapshotRequest{Name: []byte(was.Name), Sequence: was.Sequence, Surrendered: c.tree.Cache().SurrenderSnapshotName(dir.Ino, was.Name)}
+		c.mu.Unlock()
+	}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
 		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline,
-			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush), Replaces: options.Replaces})
+			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush), Replaces: options.Replaces, Confirms: confirms})
 	})
 	if err != nil {
 		return Snapshot{}, err
@@ -208,6 +228,12 @@ func (c *Client) SnapshotsAfter(ctx context.Context, dir Node, after uint64, lim
 // OwnSnapshotsAfter is SnapshotsAfter for those that were taken of the directory itself.
 func (c *Client) OwnSnapshotsAfter(ctx context.Context, dir Node, after uint64, limit int) (page []Snapshot, more bool, err error) {
 	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{Own: true, After: after, Limit: uint32(limit)})
+}
+
+// PastAfter is SnapshotsAfter for a caller that must miss none, so it also gives those that are Withheld. One who
+// knows the snapshots of the parent names its inode, and is spared those in which the directory lay there.
+func (c *Client) PastAfter(ctx context.Context, dir Node, parent, after uint64, limit int) (page []Snapshot, more bool, err error) {
+	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{WithWithheld: true, BesidesIn: parent, After: after, Limit: uint32(limit)})
 }
 
 // SnapshotBySequence returns a snapshot if it holds a live directory, and otherwise gives ENOENT.

@@ -112,5 +112,14 @@ func CheckSnapshotName(name []byte) syscall.Errno {
 	return 0
 }
 
+// These extended attributes of a directory hold the rules for the frames in all below it. See package frames.
+const (
+	FrameRangeXattr  = "user.realmfs.frames"
+	FrameIgnoreXattr = "user.realmfs.frames.ignore"
+)
+
+// ProvisionalPrefix begins the name of a snapshot that has yet to pass a check.
+const ProvisionalPrefix = "unchecked-"
+
 // MarkerPrefix starts the name of the snapshot that a transfer takes of its destination as it begins. Its origin is even, unlike a copy's.
 const MarkerPrefix = ".receiving-"
