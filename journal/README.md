@@ -312,6 +312,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
 | [A short outage of the servers cost a sound mount its mapped write](bug-ledger-outage-fails-a-mapped-write.md) | Fixed |
 | [A socket or a FIFO was cut off once another mount had renamed it 17 times](bug-fix-many-renames-cut-a-socket.md) | Fixed |
+| [Shared appends beside a shared mapping stalled a mount's snapshots](bug-record-appends-and-mappings-stall-snapshots.md) | Fixed |
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |

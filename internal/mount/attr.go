@@ -135,6 +135,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			return r.status(err)
 		}
 	}
+	if r.ownOpens.isOpening(in.Pid) { // A new size or mtime would wait for locked pages, whose write may be waiting for this open.
+		out.Attr = f.table.LastAttr(r.node)
+		f.forgetAttr(r.node)
+		return fuse.OK
+	}
 	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return r.stale()
@@ -162,10 +167,6 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		if err := r.settlePermissions(r.node); err != nil {
 			return r.status(err)
 		}
-	}
-	if r.ownOpens.isOpening(in.Pid) && r.node.mayHaveLockedPages() {
-		f.forgetAttr(r.node) // With a new mtime the kernel would wait for those pages, and every change of the mount with it.
-		return fuse.OK
 	}
 	r.dropOvertakenACL(in.Unique, attr)
 	if handle == 0 {

@@ -227,3 +227,20 @@ func testChangeOfMappedFile(t *testing.T, change func(*os.File) error) {
 		wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
 	}})
 }
+
+// The kernel keeps a page locked that a write fills in part, and a new size drops all pages.
+func TestASynchronousWriteToAMappedFileThatHasGrownGoesOn(t *testing.T) {
+	t.Parallel()
+	playAll(t, scenario{"write", func(t *testing.T, d dirs) {
+		write(t, d.a+"/frame", string(make([]byte, 2*page)))
+		file := open(t, d.a+"/frame", os.O_RDWR|os.O_SYNC)
+		mapShared(t, file, page)[0] = 'x'
+		for pages := range int64(5) {
+			check(t, os.Truncate(d.b+"/frame", (3+pages)*page))
+			within(t, 30*time.Second, "the write", func() error {
+				_, err := file.WriteAt([]byte("done"), page)
+				return err
+			})
+		}
+	}})
+}
