@@ -441,7 +441,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A cluster stopped when its credentials expired, though their files had been renewed](bug-renewed-credential-is-not-read.md) | Fixed |
 | [A mount by an automounter hung](bug-mount-on-demand-hangs.md) | Fixed |
 | [One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs](bug-raft-hung-disk-leader-keeps-leading.md) | Fixed |
-| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Open |
+| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | A limit |
 | [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Fixed |
 | [If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end](bug-leads-dead-spare-blocks-shards-add.md) | Fixed |
 | [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Fixed |
@@ -692,7 +692,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Open |
 | [The last founder could not refill itself once the other two had been replaced](bug-raft-last-founder-cannot-refill.md) | Fixed |
 | [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Open |
-| [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Open |
+| [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Fixed |
 | [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Open |
 | [A hung task that is killed after its retry on the same mount spoils the frame](bug-fix-killed-task-spoils-its-retry.md) | Fixed |
 | [A frame that was removed before its sequence was complete mixes it](bug-fix-missing-frame-is-called-mixed.md) | Fixed |

@@ -1,11 +1,12 @@
 # With one meta gone, a mere restart of another stops the cluster until an operator forces it
 
-**State** Open. Six metas or more could have crews of five by default, which has not been tried (`TestSixMetasOutlastARestartBesideADeadOne`, expected to fail).
-In a crew of three it is a limit. Two fixes were made and undone, because each could lose confirmed changes. The entry on [pledges](pledges.md) has the second, and the argument that none is safe.
+**State** A limit.
+
+A new cluster of five metas or more has crews of five, which are free of it. For a crew of three, two fixes were made and undone, because each could lose confirmed changes. The entry on [pledges](pledges.md) has the second, and the argument that none is safe.
 
 **Kind** Hang. Nothing confirmed is lost by the wait itself.
 
-**Promise** P4, and "restarting a node may cost time". docs/operations.md admits it, and advises five metas; three is the default and what its walk-through builds.
+**Promise** P4, and "restarting a node may cost time". docs/operations.md admits it, and advises five metas; three was the default and what its walk-through built.
 
 **Needs** A crew of three, one dead machine, and a clean restart or a power cut of another before a spare has the seat (five minutes, or never without a spare).
 
@@ -14,7 +15,9 @@ If the lost meta comes back on an empty or an old disk, the cluster returns by i
 
 **Cause** internal/meta/replica/recovery.go:231. A restarted member needs both others, since its own disk may be old. No spare can be seated while the timeline is down. (Line numbers are those of 34e1abb.)
 
-**Fix** None is left in. In the attempt (ff0eebe), a meta that was stopped by a signal told one other member the ends of its logs, and its next run needed only that member. That survived a clean restart.
+**Fix** Crews have five seats by default from five founders on, where six used to make two crews of three. The install guide builds five. A cluster that has formed keeps its crews whatever the flags say, also at a founder that starts empty.
+
+For a crew of three, no fix is left in. In the attempt (ff0eebe), a meta that was stopped by a signal told one other member the ends of its logs, and its next run needed only that member. That survived a clean restart.
 But it could [undo a forced recovery](bug-raft-backup-meets-abandoned-meta.md), and so lose confirmed changes, in a case that the two members cannot tell from this one. That case is far rarer, but this bug loses nothing, so the fix was undone.
 
 The attempt did nothing for a crash, or a power cut of the other two, and no fix of those is free of a worse fault. Call the dead member A:
@@ -27,8 +30,10 @@ The attempt did nothing for a crash, or a power cut of the other two, and no fix
 In all these cases `force-recovery` loses nothing if the two disks are the latest. A crew of five has none of these problems.
 
 **Test** `TestARestartBesideALostMetaWaitsForAnEmptyOne` in `internal/lab/sim` pins the wait, the advice that `status` now gives, and that following it loses nothing. `TestNoOperatorIsNeededIfALostMetaComesBack` has the four controls.
+`TestSixMetasOutlastARestartBesideADeadOne` fails with the old default. `TestAClusterKeepsItsCrewsOfThreeUnderTheDefaultOfFive` and `TestACrewThatHasFormedKeepsItsSizeOnItsFirstRoster` cover older clusters.
+Tests with several crews now ask for three seats, and so keep their layouts.
 
-**Cost** None.
+**Cost** Six to nine founders make one crew and spares, and keep five copies of the metadata. `--seats 3` gives the former layout.
 
 **Known issue** With one meta of three dead, a restart of another stops the crew, since nothing tells its disk from an old copy. Start an empty meta at the dead one's address, as `status` says: nothing is lost, and no mount is fenced. Five metas need no such help.
 

@@ -19,7 +19,7 @@ spec:
       containers:
         - name: mount
           image: realmfs:local # Any image with the static program in its PATH.
-          command: [realmfs, mount, /host/farm, "--metas=alpha:7100,beta:7100,gamma:7100", --credential=/etc/realmfs/render.pem, --keep-trying]
+          command: [realmfs, mount, /host/farm, "--metas=alpha:7100,beta:7100,gamma:7100,delta:7100,epsilon:7100", --credential=/etc/realmfs/render.pem, --keep-trying]
           securityContext: {privileged: true}
           volumeMounts:
             - {name: parent, mountPath: /host, mountPropagation: Bidirectional}

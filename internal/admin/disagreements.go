@@ -29,6 +29,14 @@ func (s *survey) describeDisagreement(address string, group uint32, d *pb.Disagr
 				"then, while they are up, stop it, move its data directory away and start it empty",
 		}
 	}
+	if d.Undecided {
+		return Trouble{
+			What:     what,
+			Response: "no majority has said which is right, so it answers nobody for that group",
+			Advice: "start every meta node with its own data, and they decide by themselves; " +
+				"if they cannot, choose one with 'realmfs metas prefer': see docs/disagreements.md",
+		}
+	}
 	return Trouble{
 		What:     what,
 		Response: "no majority has said which is right, so the group goes on, and its answers may depend on who leads",
@@ -71,14 +79,57 @@ func (f *fsck) compareReplicas(ctx context.Context, network wire.Network, patien
 	for _, trouble := range s.Troubles {
 		f.problem("%v", trouble)
 	}
+	f.groupHasStopped = slices.ContainsFunc(answers, func(a answer[pb.MetaStatus]) bool {
+		return slices.ContainsFunc(a.reply.GetGroups(), func(g *pb.MetaStatus_Group) bool { return g.Disagreement.GetUndecided() })
+	})
 	return ctx.Err()
+}
+
+// PreferMeta decides for a meta node's records wherever replicas differ and no majority agrees.
+// The others are then outvoted. It returns the names of the groups that it has decided.
+func PreferMeta(ctx context.Context, network wire.Network, metas []string, address string) (decided []string, err error) {
+	newSurvey := func() *survey { return &survey{target: Target{Metas: metas}, node: wire.NewNode(network)} }
+	s := newSurvey()
+	if seated, err := s.findSeated(ctx); err != nil {
+		return nil, err
+	} else if !slices.Contains(seated, address) {
+		return nil, fmt.Errorf("%q is not one of the meta nodes that have a seat: %s", address, Abridge(seated))
+	}
+	status, err := s.hearMeta(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range status.Groups {
+		if !group.Disagreement.GetUndecided() {
+			continue
+		}
+		name, request := GroupName(realm.Shard(group.Group)), &pb.PreferRequest{Group: group.Group, Address: address}
+		reply, err := askToCompare(ctx, newSurvey(), group.Group, replica.Prefer, request)
+		// A leader that is outvoted leaves the rest to the next.
+		for deadline := time.Now().Add(DefaultPatience); wire.Passing(err) && time.Now().Before(deadline) && wire.Sleep(ctx, progressEvery) == nil; {
+			reply, err = askToCompare(ctx, newSurvey(), group.Group, replica.Prefer, request)
+		}
+		switch {
+		case err != nil:
+			return decided, fmt.Errorf("comparing the replicas of %s: %w", name, err)
+		case slices.Contains(reply.Absent, address):
+			return decided, fmt.Errorf("%s did not take part in the comparison of %s: ask again when it is well", address, name)
+		case slices.ContainsFunc(reply.Findings, func(f *pb.CompareReply_Finding) bool { return f.Address == address }):
+			return decided, fmt.Errorf("the records of %s were not taken for %s: see 'realmfs status'", address, name)
+		}
+		decided = append(decided, name)
+	}
+	if len(decided) == 0 {
+		return nil, fmt.Errorf("%s has no records that await a decision", address)
+	}
+	return decided, nil
 }
 
 // compareGroup tries again after a change of leader, or if a replica was absent that had seemed well.
 func (f *fsck) compareGroup(ctx context.Context, network wire.Network, group uint32, patience time.Duration) (troubles []Trouble) {
 	for deadline := time.Now().Add(patience); ; {
 		s := f.newSurvey(network)
-		reply, err := s.askToCompare(ctx, group)
+		reply, err := askToCompare(ctx, s, group, replica.Compare, &pb.CompareRequest{Group: group})
 		for _, finding := range reply.GetFindings() {
 			troubles = append(troubles, s.describeDisagreement(finding.Address, group, finding.Disagreement))
 		}
@@ -94,12 +145,12 @@ func (f *fsck) compareGroup(ctx context.Context, network wire.Network, group uin
 	}
 }
 
-func (s *survey) askToCompare(ctx context.Context, group uint32) (*pb.CompareReply, error) {
+func askToCompare[Q any](ctx context.Context, s *survey, group uint32, method wire.Method[Q, pb.CompareReply], request *Q) (*pb.CompareReply, error) {
 	if _, err := s.findSeated(ctx); err != nil {
 		return nil, err
 	}
 	if int(group) >= len(s.Groups) || s.Groups[group].Leader == "" {
 		return nil, wire.Unavailable("it has no leader")
 	}
-	return callAtLength(ctx, s, s.Groups[group].Leader, replica.Compare, &pb.CompareRequest{Group: group})
+	return callAtLength(ctx, s, s.Groups[group].Leader, method, request)
 }

@@ -106,6 +106,8 @@ type fsck struct {
 	quick     bool
 	metaIsIll bool // checkMetas has reported a node.
 	restored  bool // The stores keep all that was written after a restored backup.
+	// groupHasStopped means that replicas are undecided, so that their records cannot be audited.
+	groupHasStopped bool
 	// givenUp holds the shards that have versions which were given up.
 	givenUp map[uint32]bool
 	stores  map[uint32]string // What to call them; changed only between passes.
@@ -146,6 +148,9 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	}
 	if err := f.compareReplicas(ctx, network, patience); err != nil {
 		return nil, err
+	} else if f.groupHasStopped {
+		f.problem("nothing else can be checked until that is decided")
+		return &f.report, nil
 	}
 	if left, err := awaitSpares(ctx, router); err != nil {
 		return nil, err

@@ -70,6 +70,19 @@ copying from the rest of the crew, which until then survives one failure fewer.`
 			Use: "remove HOST:PORT", Short: "Drain a node, dead or alive, and forget it; if it is running, it exits",
 			Args: cobra.ExactArgs(1), RunE: drain(true, "Removed"),
 		},
+		&cobra.Command{
+			Use: "prefer HOST:PORT", Short: "Go on with a node's records, where replicas differ and no majority agrees",
+			Args: cobra.ExactArgs(1),
+			RunE: func(cmd *cobra.Command, args []string) error {
+				return target.run(func(network wire.Network, metas []string) error {
+					decided, err := admin.PreferMeta(cmd.Context(), network, metas, args[0])
+					for _, group := range decided {
+						cmd.Printf("The records of %s count for %s. 'realmfs status' names the nodes to refill.\n", args[0], group)
+					}
+					return err
+				})
+			},
+		},
 	)
 	return cmd
 }

@@ -28,8 +28,8 @@ func newMeta() *cobra.Command {
 		Short: "Run a metadata server: replicas of the timeline and of shards",
 		Long: `Run a metadata server, which keeps replicas of the timeline and of shards.
 
-Run three, or five in production, on separate machines. More form several crews,
-which share out the shards, and those left over are spares. Give all the founders
+Run three, or five in production, on separate machines. Ten or more form several crews
+of five, which share out the shards. Those left over are spares. Give all the founders
 the same --metas, --shards and --seats. Later nodes take --join: see 'realmfs metas'
 and 'realmfs shards'.
 
@@ -76,7 +76,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	}
 	flags.register(cmd, "the advertised `HOST:PORT,...` of all the meta nodes, this one too")
 	cmd.Flags().IntVar(&config.Shards, "shards", local.DefaultShards, "how many shards the metadata is spread over at first")
-	cmd.Flags().IntVar(&config.Seats, "seats", 0, "how many meta nodes hold each shard (default 3, or all of exactly five)")
+	cmd.Flags().IntVar(&config.Seats, "seats", 0, "how many meta nodes hold each shard (default 5, or 3 with fewer than five)")
 	cmd.Flags().BoolVar(&config.Join, "join", false, "join a running cluster as a spare; --metas are then any of its nodes")
 	cmd.Flags().DurationVar(&config.ReplaceAfter, "replace-after", meta.DefaultReplaceAfter, "give a spare the seat of a node that is silent for this long")
 	cmd.Flags().DurationVar(&config.OutAfter, "out-after", placement.DefaultOutAfter, "copy a store's data elsewhere once it is silent for this long; give all metas the same")

@@ -100,7 +100,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Light, "light", false, lightHelp)
 	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")
 	cmd.Flags().StringVar(&config.OldRelease, "old-release", "", "start the cluster with this `PROGRAM`, of the level before, for a round to upgrade it")
-	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
+	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare, and six two crews")
 }
 
 func printVerdict(cmd *cobra.Command, report *history.Report, asJSON bool) (err error) {

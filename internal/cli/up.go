@@ -54,7 +54,7 @@ No other user may be able to change DIR, or the path to it. A new directory in
 	flags.StringVar(&options.Dir, "dir", defaultDir(), "keep the data, logs and mounts in `DIR`")
 	flags.IntVar(&options.Metas, "metas", local.DefaultMetas, "meta processes")
 	flags.IntVar(&options.Shards, "shards", local.DefaultShards, "metadata shards")
-	flags.IntVar(&options.Seats, "seats", 0, "how many metas hold each shard (default 3, or all of exactly five)")
+	flags.IntVar(&options.Seats, "seats", 0, "how many metas hold each shard (default 5, or 3 with fewer than five)")
 	flags.IntVar(&options.Stores, "stores", local.DefaultStores, "store processes")
 	flags.IntVar(&options.Mounts, "mounts", local.DefaultMounts, "mounts, each a separate client")
 	flags.IntVar(&options.Caches, "caches", 0, "site caches of 1G each, through which the mounts read")

@@ -64,7 +64,7 @@ const (
 )
 
 // Served by every meta node. This file has all the calls but those of package
-// replica, whose ids are 10 to 19 and 1900 to 1902.
+// replica, whose ids are 10 to 19 and 1900 to 1903.
 var (
 	Hello = Method[pb.Empty, pb.Cluster]{ID: 1, Who: Everyone.andCaches()}
 	// Leader asks whom a node takes for the leader of the header's group. It

@@ -77,7 +77,7 @@ func (r *reel) verify(t *testing.T, mount string, least, most int64) {
 // The restore runs once for each meta node, as it does on separate machines.
 func TestMountsOutliveTheLossOfEveryMetaDiskUnderLoad(t *testing.T) {
 	t.Parallel()
-	cluster := labtest.Start(t, local.Options{Metas: 6, Stores: 4, Shards: 3, Mounts: 2, TLS: true})
+	cluster := labtest.Start(t, local.Options{Metas: 6, Seats: 3, Stores: 4, Shards: 3, Mounts: 2, TLS: true})
 	mounts, vault := cluster.MountPaths(), filepath.Join(t.TempDir(), "vault")
 	shot, removed := saveShot(t, mounts[0], "shot"), saveShot(t, mounts[1], "removed")
 	var savers sync.WaitGroup

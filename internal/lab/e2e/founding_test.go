@@ -64,7 +64,7 @@ func TestUpFoundsAClusterOnceTheStoresHaveLostTheirDataToo(t *testing.T) {
 func TestUpFailsAtOnceIfTheFirstOfTwoCrewsIsEmpty(t *testing.T) {
 	t.Parallel()
 	dir := newDir(t)
-	cluster := up(t, dir, "--metas", "6", "--shards", "1", "--stores", "3", "--mounts", "1")
+	cluster := up(t, dir, "--metas", "6", "--seats", "3", "--shards", "1", "--stores", "3", "--mounts", "1")
 	check(t, cluster.Stop(mount0))
 	for _, meta := range cluster.Nodes(local.Meta)[:3] {
 		check(t, errors.Join(cluster.Kill(meta), os.RemoveAll(cluster.DataDir(meta))))

@@ -54,7 +54,7 @@ func forceBack(t *testing.T, cluster *local.Cluster, crew []local.Node, copies s
 // The crew that goes back has the top directory. The other has the timeline.
 func TestMountsOutliveARecoveryThatLosesConfirmedChanges(t *testing.T) {
 	t.Parallel()
-	cluster := labtest.Start(t, local.Options{Metas: 6, Stores: 3, Shards: 2, Mounts: 2})
+	cluster := labtest.Start(t, local.Options{Metas: 6, Seats: 3, Stores: 3, Shards: 2, Mounts: 2})
 	fails(t, "never had to recover", "accept-recovery", "--dir", cluster.Dir)
 	write := func(mount int, name, text string) {
 		t.Helper()

@@ -70,6 +70,9 @@ func newRig(config Config) (*rig, error) {
 		return nil, err
 	}
 	options := local.Options{Dir: config.Dir, Metas: config.Metas, Mounts: mounts, TLS: config.TLS, Prepare: r.prepare}
+	if config.Metas > 5 {
+		options.Seats = 3 // Some rounds need several crews.
+	}
 	if config.Harsh && config.Operator && config.TLS {
 		options.Mounts++
 	}

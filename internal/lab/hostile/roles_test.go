@@ -46,7 +46,7 @@ func (a *attacker) admitted(node string, relayed bool) (methods []uint16) {
 
 // Opening a method to a role takes a change here, too.
 func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
-	const metaStatus, forceRecovery, scrub, compareReplicas = 10, 11, 15, 1900
+	const metaStatus, forceRecovery, scrub, compareReplicas, preferReplica = 10, 11, 15, 1900, 1903
 	reading := []uint16{
 		wire.Hello.ID, wire.Leader.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID, wire.RenewAtOnce.ID,
@@ -64,7 +64,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
 	administrator = append(administrator, wire.Pins.ID, wire.BreakPin.ID, wire.FinishUpgrade.ID)
 	administrator = append(administrator, wire.ChangeBackups.ID, wire.StoreNote.ID, wire.ReadCut.ID)
-	administrator = append(administrator, wire.SetCoding.ID, wire.FindStripe.ID)
+	administrator = append(administrator, wire.SetCoding.ID, wire.FindStripe.ID, preferReplica)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)
 		reader.ReadOnly = true

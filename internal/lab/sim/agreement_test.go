@@ -55,6 +55,39 @@ func TestAMetaWithOtherRecordsIsFoundAndAnswersNoMore(t *testing.T) {
 	}
 }
 
+func TestTwoMetasThatDifferAnswerNobodyUntilOneIsPreferred(t *testing.T) {
+	t.Parallel()
+	for m := range 2 {
+		directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+			must(c.Connect("render").FS().WriteFile(ctx, "/frame", []byte("pixels")))
+			time.Sleep(time.Second) // The followers apply it.
+			network, reviewer := c.Net.Node("admin"), c.Connect("reviewer").FS()
+			c.loseRootsEntries(ctx, c.Metas[m], must)
+			c.Metas[2].Kill()
+			checked, err := admin.Fsck(ctx, network, Names(c.Metas), admin.FsckOptions{})
+			must(err)
+			status, err := admin.Status(ctx, network, admin.Target{Metas: Names(c.Metas)})
+			must(err)
+			for _, problems := range [][]string{checked.Problems, status.Problems} {
+				if !strings.Contains(fmt.Sprint(problems), "answers nobody") {
+					t.Errorf("the stop is not explained: %q", problems)
+				}
+			}
+			read := make(chan error, 1)
+			go func() {
+				_, err := reviewer.ReadFile(ctx, "/frame")
+				read <- err
+			}()
+			if time.Sleep(time.Minute); len(read) > 0 {
+				t.Error("a read was answered")
+			}
+			_, err = admin.PreferMeta(ctx, network, Names(c.Metas), c.Metas[1-m].Name)
+			must(err)
+			must(<-read)
+		})
+	}
+}
+
 // loseRootsEntries does to one replica what bad memory might.
 func (c *Cluster) loseRootsEntries(ctx context.Context, victim *Server, must func(error)) {
 	victim.Stop()

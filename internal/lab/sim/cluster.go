@@ -52,7 +52,10 @@ type Options struct {
 	// Seats and ReplaceAfter are passed to each meta. The last Joiners of them are
 	// no founders, and join as spares.
 	Seats, Joiners int
-	ReplaceAfter   time.Duration
+	// DefaultSeats leaves the crews' size to the metas. Otherwise over five founders are told to form
+	// crews of three, unless Seats is set, so that few nodes make several crews.
+	DefaultSeats bool
+	ReplaceAfter time.Duration
 	// OutAfter is passed to each meta. It is a minute by default, as in a cluster of 'realmfs up'.
 	OutAfter time.Duration
 	// Place gives store k its failure domain and capacity. By default each is a domain,
@@ -147,12 +150,19 @@ func (c *Cluster) requestFounding() {
 	}
 }
 
+func (c *Cluster) seats(founders int) int {
+	if founders > 5 && !c.options.DefaultSeats {
+		return cmp.Or(c.options.Seats, 3)
+	}
+	return c.options.Seats
+}
+
 func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
 	founders := Names(c.Metas[:len(c.Metas)-c.options.Joiners])
 	for {
 		err := meta.Run(ctx, meta.Config{
 			Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name, Log: c.logger(name),
-			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.options.Seats,
+			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.seats(len(founders)),
 			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes, HandOverLimit: c.options.HandOverLimit,
 			OutAfter: cmp.Or(c.options.OutAfter, placement.MinOutAfter),
 		})

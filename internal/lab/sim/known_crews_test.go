@@ -14,20 +14,6 @@ import (
 	backups "github.com/realmfs/realmfs/internal/meta/backup"
 )
 
-func TestSixMetasOutlastARestartBesideADeadOne(t *testing.T) {
-	known.Bug(t, "raft-one-dead-one-restarted-waits", func(t *testing.T) {
-		directed(t, Options{Metas: 6}, func(ctx context.Context, c *Cluster, must func(error)) {
-			fs := c.Connect("render").FS()
-			c.Metas[0].Kill()
-			c.Metas[1].Stop()
-			c.Metas[1].Start()
-			limited, cancel := context.WithTimeout(ctx, time.Minute)
-			defer cancel()
-			must(fs.Mkdir(limited, "/shot", 0o755))
-		})
-	})
-}
-
 func TestARevocationHoldsFromTheEndOfAForcedRecovery(t *testing.T) {
 	known.Bug(t, "recovery-forgets-a-revocation-until-a-store-joins", func(t *testing.T) {
 		directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,10 +31,40 @@ func (c *cluster) compare() (reply *pb.CompareReply) {
 	c.t.Helper()
 	c.await("a comparison", func() bool {
 		var err error
-		reply, err = Compare.Call(c.t.Context(), c.client, c.names[c.commit(0, "who leads")], &pb.CompareRequest{})
+		reply, err = Compare.Call(c.t.Context(), c.client, c.names[c.elected()], &pb.CompareRequest{})
 		return err == nil
 	})
 	return reply
+}
+
+// elected returns the leader, whether or not it serves.
+func (c *cluster) elected() (leader int) {
+	c.t.Helper()
+	c.await("a leader", func() bool {
+		leader = slices.IndexFunc(c.all(), func(m int) bool { return c.node(m) != nil && c.status(m).Groups[0].Role == "leader" })
+		return leader >= 0
+	})
+	return leader
+}
+
+func (c *cluster) prefer(m int) {
+	c.t.Helper()
+	c.await("a decision", func() bool {
+		_, err := Prefer.Call(c.t.Context(), c.client, c.names[c.elected()], &pb.PreferRequest{Address: c.names[m]})
+		return err == nil
+	})
+}
+
+func (c *cluster) wantNoAnswers() {
+	c.t.Helper()
+	for range 20 {
+		time.Sleep(time.Second)
+		for m := range c.names {
+			if n := c.node(m); n != nil && (n.groups[0].Barrier(c.t.Context()) == nil || c.try(m, 0, "x", time.Second) == nil) {
+				c.t.Fatalf("%s still answers", c.names[m])
+			}
+		}
+	}
 }
 
 // wantVerdicts takes a letter for each member: outvoted, undecided, sound, or - for one that is down.
@@ -222,6 +253,78 @@ func TestAnOutvotedMemberGivesItsArchiveToTheOnlyOneThatCanLead(t *testing.T) {
 		c.await("A to lead", func() bool { return c.try(a, 0, "after the replay", 200*time.Millisecond) == nil })
 		if c.node(a).ledgers[0].loads != 1 {
 			c.t.Error("A has taken the outvoted state")
+		}
+	})
+}
+
+func TestReplicasThatAllDifferAnswerNobody(t *testing.T) {
+	for chosen, verdicts := range []string{"soo", "oso", "oos"} {
+		bubble(t, 3, 1, func(c *cluster) {
+			c.diverge("x", "y", "z")
+			c.compare()
+			c.wantVerdicts("uuu")
+			c.wantNoAnswers()
+			c.crash(c.all()...)
+			c.up()
+			c.wantNoAnswers()
+			c.prefer(chosen)
+			if c.wantVerdicts(verdicts); c.commit(0, "afterwards") != chosen {
+				c.t.Error("another than the chosen one serves")
+			}
+		})
+	}
+}
+
+func TestTwoThatDifferGoOnByThemselvesWhenTheThirdReturns(t *testing.T) {
+	for verdicts, quirks := range map[string][]string{"oss": {"x", "", ""}, "sos": {"", "x", ""}} {
+		bubble(t, 3, 1, func(c *cluster) {
+			c.archiveBytes = 1 << 30
+			c.diverge(quirks...)
+			c.crash(cc)
+			c.compare()
+			c.wantNoAnswers()
+			c.start(cc)
+			if quirks[c.commit(0, "afterwards")] != "" {
+				c.t.Error("the odd one serves")
+			}
+			time.Sleep(time.Minute)
+			c.wantVerdicts(verdicts)
+		})
+	}
+}
+
+func TestACopyOfAnUndecidedStateMakesNoMajority(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.diverge("x", "", "")
+		c.crash(cc)
+		c.compare()
+		c.replaceDisk(cc, nil)
+		c.awaitHealthy(c.all()...)
+		c.wantNoAnswers()
+		c.prefer(b)
+		c.wantVerdicts("oso")
+	})
+}
+
+func TestAnOperatorOverrulesNoMajority(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.diverge("", "x", "")
+		c.prefer(b)
+		c.wantVerdicts("sos")
+	})
+}
+
+func TestAForcedRecoveryLetsNoOutvotedMemberAnswerBesideASoundOne(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.diverge("x", "", "")
+		c.compare()
+		c.crash(c.all()...)
+		c.start(a, b)
+		c.mustForce(a)
+		for range 60 {
+			if time.Sleep(time.Second / 2); c.try(a, 0, "x", time.Second) == nil {
+				c.t.Fatal("it answers")
+			}
 		}
 	})
 }

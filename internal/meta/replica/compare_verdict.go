@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
@@ -17,6 +18,9 @@ import (
 // An outvoted replica serves nobody, and sends its state to nobody. Its log is sound, so it still votes.
 // It may even win an election, since others may need its log, but then only hands over. It does not
 // refill itself: what went wrong would go wrong again, and the majority may be two copies of one mistake.
+//
+// One that differs while no majority agrees is undecided, and serves nobody either. But it keeps the lead,
+// to compare until there is a majority or an operator's choice.
 
 func disagreementKey(group realm.Shard) kv.Key { return kv.Key(appliedKey(group)).Byte('d') }
 
@@ -36,19 +40,34 @@ func (g *Group) outvoted() bool {
 	return recorded.GetOutvoted() && recorded.Era == g.Forced()
 }
 
+// undecided also holds for a finding from before a forced recovery, until no replica that is left has contradicted this one.
+func (g *Group) undecided() bool {
+	recorded := g.recorded.Load()
+	if recorded == nil {
+		return false
+	}
+	if era := g.Forced(); recorded.Era != era {
+		return g.unopposedIn.Load() != era
+	}
+	return !recorded.Outvoted
+}
+
 // disagreement returns nil if the replica is not known to differ from any other.
 func (g *Group) disagreement() *pb.Disagreement {
 	recorded := proto.CloneOf(g.recorded.Load())
 	if recorded != nil {
-		recorded.Outvoted = g.outvoted()
+		recorded.Outvoted, recorded.Undecided = g.outvoted(), g.undecided()
 	}
 	return recorded
 }
 
 // resignWhereOutvoted ends the work of a leader, which then hands the group over. It comes with each tick.
 func (h *Host) resignWhereOutvoted() {
-	h.outvotedIn = nil
+	h.outvotedIn, h.undecidedIn = nil, nil
 	for _, g := range h.groups {
+		if g.undecided() {
+			h.undecidedIn = append(h.undecidedIn, uint32(g.id))
+		}
 		if !g.outvoted() {
 			continue
 		}
@@ -56,6 +75,20 @@ func (h *Host) resignWhereOutvoted() {
 		if g.reign != nil {
 			g.reign.end()
 		}
+	}
+}
+
+// suspendWhileUndecided comes with each tick. A machine begins to lead only once in a term, so a leader
+// that has been cleared calls an election. Raft has no call for that, but steps down on news of a later term.
+func (g *Group) suspendWhileUndecided() {
+	g.drain()
+	switch r := g.reign; {
+	case r == nil || r.ctx.Err() != nil:
+	case g.undecided():
+		r.suspend()
+	case r.serving.Err() != nil:
+		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(g.host.links[0].peer.raftID()), Term: new(r.term + 1)})
+		g.drain()
 	}
 }
 

@@ -75,6 +75,9 @@ type reign struct {
 	end     context.CancelFunc
 	current bool // All of earlier terms is applied.
 
+	serving context.Context // The machine's part of ctx.
+	suspend context.CancelFunc
+
 	proposed  []*request   // In the log, in order, and not committed yet.
 	reads     [][]*request // The batches of barriers that await a majority, in order.
 	readsMade uint64       // How many batches there have been.
@@ -295,6 +298,7 @@ func (g *Group) noteRole() {
 	if g.role == raft.StateLeader && g.reign == nil {
 		g.reign = &reign{term: status.GetTerm()}
 		g.reign.ctx, g.reign.end = context.WithCancel(h.life)
+		g.reign.serving, g.reign.suspend = context.WithCancel(g.reign.ctx)
 		h.log.Info("leading", "group", g.id, "term", g.reign.term)
 	}
 	if g.leader.Swap(status.Lead) != 0 {
@@ -401,8 +405,11 @@ func (g *Group) noteApplied(entries []*raftpb.Entry) {
 		if previous != nil {
 			<-previous
 		}
-		if r.ctx.Err() == nil && !g.outvoted() {
-			g.onLead(r.ctx, r.term)
+		if g.undecided() {
+			r.suspend()
+		}
+		if r.serving.Err() == nil && !g.outvoted() {
+			g.onLead(r.serving, r.term)
 		}
 	})
 }

@@ -75,7 +75,7 @@ func (h *Host) readCut(ctx context.Context, request *pb.CutRequest) (*pb.CutPage
 	lacking := wire.Unavailable("%s does not have group %d as of backup %d", h.config.Self, request.Group, request.Backup)
 	g := h.Group(realm.Shard(request.Group))
 	// Reading known rot would make the member give up its data before the others can do without it.
-	if g == nil || g.outvoted() || h.rot.Load() != nil {
+	if g == nil || g.outvoted() || g.undecided() || h.rot.Load() != nil {
 		return nil, lacking
 	}
 	c := g.cut.Load()

@@ -33,3 +33,21 @@ func TestARequestFoundsOneCluster(t *testing.T) {
 		c.expectWaiting(a, "put their directories back")
 	})
 }
+
+func TestACrewThatHasFormedKeepsItsSizeOnItsFirstRoster(t *testing.T) {
+	bubble(t, 6, 1, func(c *cluster) {
+		c.seats = 3
+		seats := c.seats
+		c.adjust = func(_ int, config *Config) { config.Founding, _ = roster.Found(c.names, 0, seats) }
+		c.start(a, b, cc)
+		c.verify(a, b, cc)
+		c.crash(a, b, cc)
+		seats = 0
+		c.start(a, b)
+		c.replaceDisk(cc, nil)
+		c.awaitReseated(cc)
+		c.crash(cc)
+		c.start(cc)
+		c.verify(a, b, cc)
+	})
+}

@@ -46,6 +46,9 @@ type Group struct {
 	hashing   atomic.Pointer[hashing]         // For the latest command of one.
 	frozen    atomic.Int32                    // How many states are being hashed.
 	recorded  atomic.Pointer[pb.Disagreement] // As in the state.
+	disputed  atomic.Bool                     // Another member has said that it is undecided.
+	// unopposedIn is the era of the last comparison that this member led without a finding against itself.
+	unopposedIn atomic.Uint64
 
 	backup uint64              // The one that the machine was last seen to be in. Guarded by mu.
 	cut    atomic.Pointer[cut] // For that backup, if this member has it.
@@ -128,6 +131,11 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	if err := g.Leading(); err != nil {
 		return nil, err
 	}
+	return g.submit(ctx, command)
+}
+
+// submit is Propose, also for a leader that serves nobody.
+func (g *Group) submit(ctx context.Context, command []byte) (any, error) {
 	r := &request{ctx: ctx, command: command, done: make(chan struct{})}
 	if err := g.host.post(ctx, func() { g.enqueue(&g.proposals, r) }); err != nil {
 		return nil, err
@@ -236,7 +244,7 @@ func (g *Group) look(ready func(pebble.Reader) bool) (done bool, changed <-chan 
 // Leading returns nil if this member takes itself for the leader, and else
 // NOT_LEADER. Only Barrier and Propose can be sure.
 func (g *Group) Leading() error {
-	if g.host.disk.watchdog.wedged.Load() || g.outvoted() {
+	if g.host.disk.watchdog.wedged.Load() || g.outvoted() || g.undecided() {
 		return wire.NotLeader("")
 	}
 	if g.leader.Load() == g.host.self.raftID() {

@@ -167,6 +167,7 @@ type Host struct {
 	running     bool
 	draining    uint64   // The set of members that are being drained.
 	outvotedIn  []uint32 // The groups that it must not lead, as of the last tick.
+	undecidedIn []uint32 // Those in which it awaits a comparison.
 	leaving     bool     // HandOver has been called.
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
@@ -301,6 +302,7 @@ func (h *Host) Run(ctx context.Context) error {
 		h.workers.Go(h.watchEras)
 		h.workers.Go(h.watchHistories)
 		h.workers.Go(h.keepComparing)
+		h.workers.Go(h.keepDeciding)
 	}
 	for _, g := range h.groups {
 		h.workers.Go(g.applyCommitted)

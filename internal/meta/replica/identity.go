@@ -17,6 +17,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/process/durable"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -117,10 +118,15 @@ func disagreement(own, other *pb.Cluster) error {
 		return fmt.Errorf("its list of meta nodes is %v, not %v", other.Metas, own.Metas)
 	case own.Shards != other.Shards:
 		return fmt.Errorf("it has %d shards, not %d", other.Shards, own.Shards)
-	case own.Tenures != other.Tenures || len(own.Crews) != len(other.Crews):
-		return errors.New("its crews are of another size")
+	case own.Id == other.Id && !sameCrewSize(own, other):
+		// A cluster that has formed keeps its crews. The release that founded it may have had another default.
+		return errors.New("its crews are of another size (--seats)")
 	}
 	return nil
+}
+
+func sameCrewSize(a, b *pb.Cluster) bool {
+	return len(roster.CrewOf(a, realm.Timeline).GetSeats()) == len(roster.CrewOf(b, realm.Timeline).GetSeats())
 }
 
 // loadIdentity checks that the directory is this member's, or makes it so if

@@ -10,22 +10,6 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
-func TestReplicasThatAllDifferAnswerNobody(t *testing.T) {
-	known.Bug(t, "replicas-without-a-majority-go-on-serving", func(t *testing.T) {
-		bubble(t, 3, 1, func(c *cluster) {
-			c.diverge("x", "y", "z")
-			c.compare()
-			c.wantVerdicts("uuu")
-			time.Sleep(time.Second)
-			for m := range c.names {
-				if c.node(m).groups[0].Barrier(c.t.Context()) == nil {
-					c.t.Errorf("%s still answers reads", c.names[m])
-				}
-			}
-		})
-	})
-}
-
 func TestALeaderWhoseDiskCrawlsHandsOver(t *testing.T) {
 	known.Bug(t, "meta-with-a-crawling-disk-keeps-leading", func(t *testing.T) {
 		bubble(t, 3, 1, func(c *cluster) {

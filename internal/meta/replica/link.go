@@ -179,7 +179,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n], Outvoted: h.outvotedIn,
 			Limps: h.limps(), Stalls: h.stalls(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
-			Runs: h.knownRuns(),
+			Runs: h.knownRuns(), Undecided: h.undecidedIn,
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgency = nil, routine
@@ -295,6 +295,11 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		return
 	}
 	l.heard, l.limps, l.stalls, l.outvoted = h.ticks, batch.Limps, batch.Stalls, batch.Outvoted
+	for _, id := range batch.Undecided {
+		if g := h.Group(realm.Shard(id)); g != nil {
+			g.disputed.Store(true)
+		}
+	}
 	for _, m := range batch.Messages {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)

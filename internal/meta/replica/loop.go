@@ -170,6 +170,7 @@ func (h *Host) tick() {
 	h.checkProven()
 	h.resignWhereOutvoted()
 	for _, g := range h.groups {
+		g.suspendWhileUndecided()
 		g.tick()
 	}
 	h.noteSilences()

@@ -142,7 +142,7 @@ func (h *Host) pollOthers(ctx context.Context, forcing uint64) *poll {
 		theirs := reply.GetIdentity().GetRoster()
 		if err := cmp.Or(disagreement(ours, theirs), disagreement(p.own.Roster, theirs)); err != nil {
 			errs[m] = wire.Errorf(pb.Failure_WRONG_CLUSTER, "%v", err)
-		} else if theirs.GetVersion() > roster.Founding {
+		} else if theirs.GetVersion() > roster.Founding || theirs.GetId() != 0 && !sameCrewSize(p.own.Roster, theirs) {
 			if err := h.Learn(ctx, theirs); err != nil {
 				p.silent = []string{err.Error()}
 				return p

@@ -207,10 +207,12 @@ func (x *SliceHash) GetRecorded() *Disagreement {
 // Disagreement says that a replica's state differs from that of others. The replica stores it with that state.
 type Disagreement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Others        []string               `protobuf:"bytes,1,rep,name=others,proto3" json:"others,omitempty"`      // Their addresses.
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`       // Of the command at which they differed.
-	Outvoted      bool                   `protobuf:"varint,3,opt,name=outvoted,proto3" json:"outvoted,omitempty"` // A majority of the seats agreed on another state.
-	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`           // The number of the crew's Era at the time.
+	Others        []string               `protobuf:"bytes,1,rep,name=others,proto3" json:"others,omitempty"`        // Their addresses.
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`         // Of the command at which they differed.
+	Outvoted      bool                   `protobuf:"varint,3,opt,name=outvoted,proto3" json:"outvoted,omitempty"`   // A majority of the seats agreed on another state.
+	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`             // The number of the crew's Era at the time.
+	Origin        uint32                 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`       // The seat, counted from 1, whose state this is or is a copy of. 0 if that is not known.
+	Undecided     bool                   `protobuf:"varint,6,opt,name=undecided,proto3" json:"undecided,omitempty"` // Never stored. The replica answers nobody until a comparison has cleared it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,20 @@ func (x *Disagreement) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Disagreement) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Disagreement) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
 }
 
 // ComparisonVerdict tells a replica what has come of a slice that it has hashed.
@@ -378,6 +394,58 @@ func (x *CompareRequest) GetGroup() uint32 {
 	return 0
 }
 
+type PreferRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreferRequest) Reset() {
+	*x = PreferRequest{}
+	mi := &file_compare_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreferRequest) ProtoMessage() {}
+
+func (x *PreferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_compare_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreferRequest.ProtoReflect.Descriptor instead.
+func (*PreferRequest) Descriptor() ([]byte, []int) {
+	return file_compare_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PreferRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *PreferRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type CompareReply struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Findings      []*CompareReply_Finding `protobuf:"bytes,1,rep,name=findings,proto3" json:"findings,omitempty"`
@@ -388,7 +456,7 @@ type CompareReply struct {
 
 func (x *CompareReply) Reset() {
 	*x = CompareReply{}
-	mi := &file_compare_proto_msgTypes[6]
+	mi := &file_compare_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +468,7 @@ func (x *CompareReply) String() string {
 func (*CompareReply) ProtoMessage() {}
 
 func (x *CompareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_compare_proto_msgTypes[6]
+	mi := &file_compare_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +481,7 @@ func (x *CompareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReply.ProtoReflect.Descriptor instead.
 func (*CompareReply) Descriptor() ([]byte, []int) {
-	return file_compare_proto_rawDescGZIP(), []int{6}
+	return file_compare_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompareReply) GetFindings() []*CompareReply_Finding {
@@ -440,7 +508,7 @@ type CompareReply_Finding struct {
 
 func (x *CompareReply_Finding) Reset() {
 	*x = CompareReply_Finding{}
-	mi := &file_compare_proto_msgTypes[7]
+	mi := &file_compare_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +520,7 @@ func (x *CompareReply_Finding) String() string {
 func (*CompareReply_Finding) ProtoMessage() {}
 
 func (x *CompareReply_Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_compare_proto_msgTypes[7]
+	mi := &file_compare_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +533,7 @@ func (x *CompareReply_Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReply_Finding.ProtoReflect.Descriptor instead.
 func (*CompareReply_Finding) Descriptor() ([]byte, []int) {
-	return file_compare_proto_rawDescGZIP(), []int{6, 0}
+	return file_compare_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *CompareReply_Finding) GetAddress() string {
@@ -498,18 +566,23 @@ const file_compare_proto_rawDesc = "" +
 	"\tSliceHash\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x121\n" +
-	"\brecorded\x18\x03 \x01(\v2\x15.realmfs.DisagreementR\brecorded\"j\n" +
+	"\brecorded\x18\x03 \x01(\v2\x15.realmfs.DisagreementR\brecorded\"\xa0\x01\n" +
 	"\fDisagreement\x12\x16\n" +
 	"\x06others\x18\x01 \x03(\tR\x06others\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
 	"\boutvoted\x18\x03 \x01(\bR\boutvoted\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\x04R\x03era\"t\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06origin\x18\x05 \x01(\rR\x06origin\x12\x1c\n" +
+	"\tundecided\x18\x06 \x01(\bR\tundecided\"t\n" +
 	"\x11ComparisonVerdict\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x129\n" +
 	"\fdisagreement\x18\x03 \x01(\v2\x15.realmfs.DisagreementR\fdisagreement\"&\n" +
 	"\x0eCompareRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"\xc1\x01\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"?\n" +
+	"\rPreferRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc1\x01\n" +
 	"\fCompareReply\x129\n" +
 	"\bfindings\x18\x01 \x03(\v2\x1d.realmfs.CompareReply.FindingR\bfindings\x12\x16\n" +
 	"\x06absent\x18\x02 \x03(\tR\x06absent\x1a^\n" +
@@ -529,7 +602,7 @@ func file_compare_proto_rawDescGZIP() []byte {
 	return file_compare_proto_rawDescData
 }
 
-var file_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_compare_proto_goTypes = []any{
 	(*HashCommand)(nil),          // 0: realmfs.HashCommand
 	(*SliceHashRequest)(nil),     // 1: realmfs.SliceHashRequest
@@ -537,13 +610,14 @@ var file_compare_proto_goTypes = []any{
 	(*Disagreement)(nil),         // 3: realmfs.Disagreement
 	(*ComparisonVerdict)(nil),    // 4: realmfs.ComparisonVerdict
 	(*CompareRequest)(nil),       // 5: realmfs.CompareRequest
-	(*CompareReply)(nil),         // 6: realmfs.CompareReply
-	(*CompareReply_Finding)(nil), // 7: realmfs.CompareReply.Finding
+	(*PreferRequest)(nil),        // 6: realmfs.PreferRequest
+	(*CompareReply)(nil),         // 7: realmfs.CompareReply
+	(*CompareReply_Finding)(nil), // 8: realmfs.CompareReply.Finding
 }
 var file_compare_proto_depIdxs = []int32{
 	3, // 0: realmfs.SliceHash.recorded:type_name -> realmfs.Disagreement
 	3, // 1: realmfs.ComparisonVerdict.disagreement:type_name -> realmfs.Disagreement
-	7, // 2: realmfs.CompareReply.findings:type_name -> realmfs.CompareReply.Finding
+	8, // 2: realmfs.CompareReply.findings:type_name -> realmfs.CompareReply.Finding
 	3, // 3: realmfs.CompareReply.Finding.disagreement:type_name -> realmfs.Disagreement
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
@@ -563,7 +637,7 @@ func file_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_compare_proto_rawDesc), len(file_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

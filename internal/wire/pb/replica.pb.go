@@ -292,11 +292,13 @@ type RaftBatch struct {
 	Messages      []*RaftMessage         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
 	Limps         bool                   `protobuf:"varint,10,opt,name=limps,proto3" json:"limps,omitempty"` // The sender is often held up, or all its links are, so it should not lead.
 	Padding       []byte                 `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
-	Clock         int64                  `protobuf:"varint,12,opt,name=clock,proto3" json:"clock,omitempty"`               // Milliseconds since the sender started.
-	Hitches       uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"`           // How often batches of the receiver have come late.
-	Stalls        bool                   `protobuf:"varint,14,opt,name=stalls,proto3" json:"stalls,omitempty"`             // The sender's disk hangs, or lately did, so even one that limps is a better leader.
-	Outvoted      []uint32               `protobuf:"varint,190,rep,packed,name=outvoted,proto3" json:"outvoted,omitempty"` // The groups that the sender must not lead: see Disagreement.
-	Runs          []*SeatRun             `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"`                 // Empty from a release before level 3.
+	Clock         int64                  `protobuf:"varint,12,opt,name=clock,proto3" json:"clock,omitempty"`                          // Milliseconds since the sender started.
+	Hitches       uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"`                      // How often batches of the receiver have come late.
+	Stalls        bool                   `protobuf:"varint,14,opt,name=stalls,proto3" json:"stalls,omitempty"`                        // The sender's disk hangs, or lately did, so even one that limps is a better leader.
+	DiskDelay     int64                  `protobuf:"varint,15,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"` // Nanoseconds that calls to the sender's disk take. 0 from a release before level 3.
+	Undecided     []uint32               `protobuf:"varint,16,rep,packed,name=undecided,proto3" json:"undecided,omitempty"`           // The groups in which the sender awaits a comparison.
+	Outvoted      []uint32               `protobuf:"varint,190,rep,packed,name=outvoted,proto3" json:"outvoted,omitempty"`            // The groups that the sender must not lead: see Disagreement.
+	Runs          []*SeatRun             `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"`                            // Empty from a release before level 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,20 @@ func (x *RaftBatch) GetStalls() bool {
 		return x.Stalls
 	}
 	return false
+}
+
+func (x *RaftBatch) GetDiskDelay() int64 {
+	if x != nil {
+		return x.DiskDelay
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetUndecided() []uint32 {
+	if x != nil {
+		return x.Undecided
+	}
+	return nil
 }
 
 func (x *RaftBatch) GetOutvoted() []uint32 {
@@ -1771,7 +1787,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x12\n" +
-	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\xbd\x03\n" +
+	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\xfa\x03\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1787,7 +1803,10 @@ const file_replica_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x14\n" +
 	"\x05clock\x18\f \x01(\x03R\x05clock\x12\x18\n" +
 	"\ahitches\x18\r \x01(\x04R\ahitches\x12\x16\n" +
-	"\x06stalls\x18\x0e \x01(\bR\x06stalls\x12\x1b\n" +
+	"\x06stalls\x18\x0e \x01(\bR\x06stalls\x12\x1d\n" +
+	"\n" +
+	"disk_delay\x18\x0f \x01(\x03R\tdiskDelay\x12\x1c\n" +
+	"\tundecided\x18\x10 \x03(\rR\tundecided\x12\x1b\n" +
 	"\boutvoted\x18\xbe\x01 \x03(\rR\boutvoted\x12%\n" +
 	"\x04runs\x18\xd6\x03 \x03(\v2\x10.realmfs.SeatRunR\x04runs\"\xf5\x02\n" +
 	"\vRaftMessage\x12\x14\n" +

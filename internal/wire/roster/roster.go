@@ -34,12 +34,12 @@ const (
 	maxRemoved = 256
 )
 
-// Found returns a new cluster's roster. With 0 seats, a crew has three, unless
-// there are exactly one or five nodes.
+// Found returns a new cluster's roster. With 0 seats, a crew has five if there are
+// so many nodes, since one of three stops at a restart beside a dead member.
 func Found(metas []string, shards, seats int) (*pb.Cluster, error) {
 	if seats == 0 {
-		if seats = 3; len(metas) <= 2 || len(metas) == 5 {
-			seats = len(metas)
+		if seats = min(len(metas), 5); seats == 4 {
+			seats = 3
 		}
 	}
 	switch {

@@ -306,7 +306,7 @@ func TestACallThatDoesNotClimbNeedsNoShardOfTheNewParent(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root's mount can look at its callers")
 	}
-	cluster := labtest.Start(t, local.Options{Metas: 6, Shards: 2, Stores: 3, Mounts: 2, Prepare: func(_ local.Node, cmd *exec.Cmd) {
+	cluster := labtest.Start(t, local.Options{Metas: 6, Seats: 3, Shards: 2, Stores: 3, Mounts: 2, Prepare: func(_ local.Node, cmd *exec.Cmd) {
 		cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"=false")
 	}})
 	d, byShard := dirs{cluster.MountPath(0), cluster.MountPath(1)}, map[bool]string{}

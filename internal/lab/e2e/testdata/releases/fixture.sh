@@ -110,7 +110,7 @@ roll_back() {
 }
 
 make() {
-  up --tls --metas 6 --shards 3 --stores 3 --mounts 1
+  up --tls --metas 6 --seats 3 --shards 3 --stores 3 --mounts 1
   mkdir "$dir/confirmed"
   fill
   down # This much is in the stored states, and the rest only in the logs.
