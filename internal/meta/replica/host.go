@@ -131,7 +131,7 @@ type Host struct {
 	// These follow the stored roster. Only the loop replaces them.
 	crew     atomic.Pointer[pb.Crew]
 	byID     atomic.Pointer[map[realm.Shard]*Group]
-	reformed atomic.Uint64 // The roster's version.
+	reformed atomic.Pointer[pb.Cluster] // The roster that they follow.
 
 	runs   atomic.Pointer[seatRuns] // Only the loop replaces them.
 	proven atomic.Bool              // See checkProven.

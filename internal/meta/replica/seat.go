@@ -52,7 +52,7 @@ func (h *Host) Learn(ctx context.Context, news *pb.Cluster) error {
 		}
 		h.announce(h.Roster().Id)
 	}
-	if h.reformed.Load() == h.Roster().Version {
+	if followed, stored := h.reformed.Load(), h.Roster(); followed.Version == stored.Version && sameCrewSize(followed, stored) {
 		return nil
 	}
 	failure, err := inLoop(ctx, h, h.reform)
@@ -107,7 +107,7 @@ func (h *Host) takeRoster(id *pb.MetaIdentity) error {
 		}
 	}
 	ring(h.succession)
-	h.reformed.Store(id.Roster.Version)
+	h.reformed.Store(id.Roster)
 	return nil
 }
 
