@@ -15,7 +15,7 @@
 | **Look for `hashSlice` on the stack when Pebble reports rot** | Chosen. Pebble's callback names no reader, but runs on its goroutine. |
 
 **Test** `TestRotThatAComparisonMeetsWaitsUntilTheOthersAreSound` fails without the fix, for a wrong checksum and for a bad block.
-A compaction, a command or a state transfer that meets rot still condemns the disk at once.
+A compaction, a command or a state transfer that met rot still condemned the disk at once, until [a later fix](bug-rot-beside-a-dead-meta-stops-the-crew.md).
 
 So a member that knows of rot now hands its groups to a sound one. Otherwise, when the first of two has made way, the second could be the one to send its state.
 `TestTheSoundMemberLeadsBeforeRottenOnesMakeWay` fails without that.

@@ -1,13 +1,20 @@
 # Rot that a meta meets beside a dead one stops their crew
 
-**State** Open.
+**State** Fixed.
 
 **Found by** A known limit, which an independent reviewer (a model) judged to have a fix.
 
-**Seen** A member that reads a bad block sets all its data aside, and cannot refill until the third is back. The data is only renamed.
+**Seen** A member that read a bad block set all its data aside, and could not refill until the third was back. The data was only renamed.
 
-**Cause** Unlike [the scrub](bug-raft-comparison-meets-rot.md), a compaction, a command or a state transfer does not ask whether the others can do without it.
+**Cause** Unlike [the scrub](bug-raft-comparison-meets-rot.md), a compaction, a command or a state transfer did not ask whether the others could do without it. A reader of rot panics with locks held, so the process began anew at once.
 
-**Fix** Not tried. Keep the log and the vote while no majority without it is whole, as an outvoted replica does. The process must then outlive the failed read.
+**Fix** One who reads rot in the state is held inside Pebble's report of it, before it can panic (`internal/meta/replica/read_rot.go`). The member serves nobody, and keeps its log and its vote, as an outvoted one does.
+It gives up its data once a majority without it is whole. If it is stopped before that, its disk gets no mark.
 
-**Test** `TestRotBesideADeadMemberCostsNoDisk` in `internal/meta/replica`, which calls what Pebble would. It is expected to fail.
+The held reader may have its group's lock. With a `sync.RWMutex` that stopped the simulated clock, and an older test hung. That lock now waits on a `sync.Cond`.
+
+**Test** `TestAMemberThatReadsRotBesideADeadOneGoesOnVoting` in `internal/meta/replica`, with wrong checksums and bad blocks, and `TestRotBesideADeadMemberCostsNoDisk`.
+
+**Cost** A refill begins two seconds later. A member that is held applies nothing more, so its log grows until the third is back. If it is told to stop meanwhile, it may end with a panic.
+
+A member that reads rot in its Raft log, or cannot start, has no log to vote with. Beside a dead member that is a second failure, which three metas do not survive (O3).

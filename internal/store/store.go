@@ -33,6 +33,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -62,6 +63,7 @@ var ErrRemoved = errors.New("this store has been removed from the cluster")
 
 // Run serves until the context ends (nil) or the store fails.
 func Run(ctx context.Context, config Config) error {
+	config.FS = durable.AwaitDescriptors(config.FS)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Advertise = cmp.Or(config.Advertise, config.Listen)
 	if config.Capacity < 0 {

@@ -441,8 +441,8 @@ func TestAnAcceptedRecoveryKeepsTheLastBackupUntilThereIsAnother(t *testing.T) {
 
 func TestRunbookABetterDiskOutlastsASpare(t *testing.T) {
 	t.Parallel()
-	for _, removed := range []bool{false, true} {
-		t.Run(fmt.Sprint("its meta is removed: ", removed), func(t *testing.T) {
+	for _, tried := range []bool{false, true} {
+		t.Run(fmt.Sprint("an operator tries to remove its meta: ", tried), func(t *testing.T) {
 			directed(t, Options{Metas: 4, Joiners: 1, Shards: 1, ReplaceAfter: 20 * time.Second}, func(ctx context.Context, c *Cluster, must func(error)) {
 				s, operator := &backupScene{Cluster: c, vault: simdisk.New(DiskCapacity)}, c.Net.Node("operator")
 				c.Metas[0].Kill()
@@ -455,7 +455,7 @@ func TestRunbookABetterDiskOutlastsASpare(t *testing.T) {
 					_, err := admin.ForceRecovery(ctx, operator, "meta0", true)
 					return err
 				}))
-				if time.Sleep(time.Minute); removed {
+				if time.Sleep(time.Minute); tried {
 					if err := admin.DrainMeta(ctx, operator, Names(c.Metas), "meta2", true); !strings.Contains(fmt.Sprint(err), "until the recovery is accepted") {
 						t.Errorf("removing the missing meta gives %v", err)
 					}

@@ -22,7 +22,7 @@ func (g *Group) Allegiance(groups []uint32) *pb.Allegiance {
 			word.Terms[i] = group.leaderTerm.Load()
 		}
 	}
-	if h.life.Err() != nil || h.reformed.Load() != id.Roster.Version || h.knownRuns().digest() != word.Runs {
+	if h.life.Err() != nil || h.reformed.Load().Version != id.Roster.Version || h.knownRuns().digest() != word.Runs {
 		return nil
 	}
 	return word

@@ -132,7 +132,7 @@ func (c *comparison) collect(ctx context.Context, from []byte) error {
 	missing := make([]bool, h.seats)
 	for range sliceAttempts {
 		command := &pb.HashCommand{Id: nonce(), From: from, Size: cmp.Or(h.config.sliceBytes, sliceBytes)}
-		if c.outvoted() {
+		if c.barred() {
 			return wire.NotLeader("")
 		}
 		result, err := c.submit(ctx, kv.Encode([]byte(hashCommandTag), command))

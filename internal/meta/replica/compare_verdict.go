@@ -61,14 +61,17 @@ func (g *Group) disagreement() *pb.Disagreement {
 	return recorded
 }
 
-// resignWhereOutvoted ends the work of a leader, which then hands the group over. It comes with each tick.
-func (h *Host) resignWhereOutvoted() {
+// barred reports whether the replica's state must not be used, though its log may.
+func (g *Group) barred() bool { return g.outvoted() || g.host.disk.holdsReader.Load() }
+
+// resignWhereBarred ends the work of a leader, which then hands the group over. It comes with each tick.
+func (h *Host) resignWhereBarred() {
 	h.outvotedIn, h.undecidedIn = nil, nil
 	for _, g := range h.groups {
 		if g.undecided() {
 			h.undecidedIn = append(h.undecidedIn, uint32(g.id))
 		}
-		if !g.outvoted() {
+		if !g.barred() {
 			continue
 		}
 		h.outvotedIn = append(h.outvotedIn, uint32(g.id))

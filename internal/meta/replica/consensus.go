@@ -202,7 +202,7 @@ func (g *Group) balance() {
 		return
 	}
 	var heir uint64
-	leaving := h.leaving || r.ctx.Err() != nil // See resignWhereOutvoted.
+	leaving := h.leaving || r.ctx.Err() != nil // See resignWhereBarred.
 	streak := min(r.keptUp, 0)
 	r.abreast = 0
 	g.eachLiveFollower(func(m member, progress tracker.Progress) {
@@ -222,10 +222,13 @@ func (g *Group) balance() {
 			}
 			return
 		}
-		if m == g.preferred && !l.limps && !l.flow.halts(time.Since(h.born)) {
+		own := &h.disk.watchdog.pace
+		fit := !l.limps && !crawlsBeside(l.diskDelay, own.delay())
+		crawls := crawlsBeside(time.Duration(own.sustained.Load()), l.diskDelay)
+		if m == g.preferred && fit && !l.flow.halts(time.Since(h.born)) {
 			streak = r.keptUp + 1
 		}
-		wanted := h.stalls() || h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
+		wanted := h.stalls() || (h.limps() || crawls) && fit || m == g.preferred && streak >= handBackTicks
 		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || leaving {
 			heir = m.raftID()
 		}
@@ -408,7 +411,7 @@ func (g *Group) noteApplied(entries []*raftpb.Entry) {
 		if g.undecided() {
 			r.suspend()
 		}
-		if r.serving.Err() == nil && !g.outvoted() {
+		if r.serving.Err() == nil && !g.barred() {
 			g.onLead(r.serving, r.term)
 		}
 	})

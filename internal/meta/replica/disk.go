@@ -17,6 +17,7 @@ import (
 	"github.com/realmfs/realmfs/internal/meta/replica/archive"
 	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
 	"github.com/realmfs/realmfs/internal/process/durable"
+	"github.com/realmfs/realmfs/internal/wire/lobby"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -46,6 +47,9 @@ type disk struct {
 	unrecorded   error         // Why it has.
 
 	restart atomic.Pointer[func(error)] // Config.Restart, once the host is open.
+
+	voter       atomic.Pointer[Host] // The host, once it runs in a crew that could refill it.
+	holdsReader atomic.Bool          // See read_rot.go.
 }
 
 func openDisk(life context.Context, config Config, w *watchdog, fail func(error)) (*disk, error) {
@@ -132,15 +136,16 @@ func (d *disk) options(log *slog.Logger) *pebble.Options {
 		FormatMajorVersion:          durable.PebbleFormat,
 		ErrorIfNotExists:            d.identity.Load().Cluster != 0,
 		Logger:                      durable.Logger{Log: log},
+		MaxOpenFiles:                min(1000, lobby.Descriptors()/16), // Connections leave a sixth.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				d.meetRot(fmt.Sprintf("%s is corrupt: %v", info.Path, info.Details))
+				d.readRot(info.Path, fmt.Sprintf("%s is corrupt: %v", info.Path, info.Details))
 			},
 			// Pebble would try again, and a failed sync must not turn into a success.
 			BackgroundError: func(err error) {
-				if pebble.IsCorruptionError(err) {
+				if pebble.IsCorruptionError(err) && !d.holdsReader.Load() {
 					_ = d.condemn(err.Error())
 				} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
 					d.fail(fmt.Errorf("the disk under %s failed: %w", d.dir, err))

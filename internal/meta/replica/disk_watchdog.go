@@ -39,6 +39,8 @@ type watchdog struct {
 	wedged atomic.Bool
 
 	refused atomic.Bool // The disk has refused a read twice, in this run or at the end of the last.
+
+	pace pace
 }
 
 // begin counts a call, until the caller adds -1 to the result.
@@ -58,6 +60,7 @@ func (h *Host) watchDisk() {
 			w.young.Store(old)
 			waited = 0
 		}
+		w.pace.endRound()
 		hung := waited >= hangAfter
 		if hung {
 			grudge = stallsFor
@@ -95,6 +98,7 @@ type watchedFS struct {
 // watchRead makes a call that changes nothing, and makes it again if it meets a bad block.
 func watchRead[T any](w *watchdog, call func() (T, error)) (T, error) {
 	defer w.begin().Add(-1)
+	defer w.pace.noteCall(time.Now())
 	result, err := call()
 	if err != nil && isBadBlock(err) {
 		if result, err = call(); isBadBlock(err) {
@@ -212,31 +216,32 @@ type pebbleFS struct {
 func (fs pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(path, options...)
 	if err != nil {
-		return nil, fs.disk.meetBadBlock(err)
+		return nil, fs.disk.meetBadBlock(path, err)
 	}
-	return pebbleFile{file, fs.disk}, nil
+	return pebbleFile{file, fs.disk, path}, nil
 }
 
 func (fs pebbleFS) Stat(path string) (vfs.FileInfo, error) {
 	info, err := fs.FS.Stat(path)
-	return info, fs.disk.meetBadBlock(err)
+	return info, fs.disk.meetBadBlock(path, err)
 }
 
 type pebbleFile struct {
 	vfs.File
 	disk *disk
+	path string
 }
 
 func (f pebbleFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	return n, f.disk.meetBadBlock(err)
+	return n, f.disk.meetBadBlock(f.path, err)
 }
 
 // meetBadBlock returns the error that it is given. A disk that has gone altogether cannot
 // record the damage, and so keeps its data. So does a member that has nobody to refill it (openOrRefill).
-func (d *disk) meetBadBlock(err error) error {
+func (d *disk) meetBadBlock(path string, err error) error {
 	if errors.Is(err, errUnreadable) {
-		d.meetRot(err.Error())
+		d.readRot(path, err.Error())
 	}
 	return err
 }

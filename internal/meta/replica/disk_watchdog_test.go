@@ -300,3 +300,21 @@ func TestABadBlockDoesNotStopAColdStart(t *testing.T) {
 		c.verify(c.all()...)
 	})
 }
+
+func TestMembersOutlastALackOfDescriptors(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		var lacking atomic.Bool
+		c.onDisk(func(_ int, op errorfs.Op) error {
+			if lacking.Load() && (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpOpen || op.Kind == errorfs.OpOpenDir) {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		c.up()
+		lacking.Store(true)
+		time.AfterFunc(20*time.Second, func() { lacking.Store(false) })
+		c.fill(0, 100, 1000)
+		time.Sleep(30 * time.Second)
+		c.verify(c.all()...)
+	})
+}

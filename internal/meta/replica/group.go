@@ -28,7 +28,7 @@ type Group struct {
 
 	election atomic.Pointer[chan struct{}] // Set while one is expected, and closed afterwards.
 
-	mu         sync.RWMutex  // Guards the machine, and:
+	mu         *stateLock    // Guards the machine, and:
 	state      *kv.State     // Its part of the state. Replacing it takes writeTurn too.
 	applied    uint64        // Written by the applier alone.
 	changed    chan struct{} // Closed and replaced when applied moves.
@@ -65,7 +65,7 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		return nil, err
 	}
 	g := &Group{
-		host: h, id: id, applied: index, state: kv.NewState(h.disk.state),
+		host: h, id: id, applied: index, mu: newStateLock(), state: kv.NewState(h.disk.state),
 		writeTurn:   make(chan struct{}, 1),
 		holding:     make(chan struct{}, 1),
 		holdingMuch: make(chan struct{}, 1),
@@ -244,7 +244,7 @@ func (g *Group) look(ready func(pebble.Reader) bool) (done bool, changed <-chan 
 // Leading returns nil if this member takes itself for the leader, and else
 // NOT_LEADER. Only Barrier and Propose can be sure.
 func (g *Group) Leading() error {
-	if g.host.disk.watchdog.wedged.Load() || g.outvoted() || g.undecided() {
+	if g.host.disk.watchdog.wedged.Load() || g.barred() || g.undecided() {
 		return wire.NotLeader("")
 	}
 	if g.leader.Load() == g.host.self.raftID() {

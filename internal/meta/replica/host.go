@@ -39,6 +39,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
+	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -195,6 +196,7 @@ func Open(config Config) (*Host, error) {
 	if config.KeepLogBytes == 0 {
 		config.KeepLogBytes, config.archiveBytes = 4<<20, maxArchiveBytes
 	}
+	config.FS = durable.AwaitDescriptors(config.FS) // To the watchdog, a long wait is a hung disk.
 	lock, err := lockDir(config.FS, config.Dir)
 	if err != nil {
 		return nil, err
@@ -291,6 +293,9 @@ func (h *Host) loadGroups() (err error) {
 func (h *Host) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
 	h.running = true
+	if h.seats > 1 {
+		h.disk.voter.Store(h)
+	}
 	h.workers.Go(h.writeLog)
 	h.workers.Go(h.keepMark)
 	h.workers.Go(h.watchDisk)

@@ -236,19 +236,6 @@ func (d *disk) damageMark() string {
 	return damagedFile
 }
 
-// meetRot is condemn for one who has read rot, and is about to panic with locks held
-// that nobody could release. Only a new process can follow that.
-func (d *disk) meetRot(reason string) {
-	if isHashing() {
-		return
-	}
-	err := d.recordDamage(d.damageMark(), reason)
-	if restart := d.restart.Load(); restart != nil && errors.Is(err, ErrDamaged) {
-		(*restart)(err)
-	}
-	d.fail(err)
-}
-
 // recordDamage returns ErrDamaged once the directory says so, whoever wrote that.
 func (d *disk) recordDamage(mark, reason string) error {
 	if !d.condemned.Swap(true) {

@@ -64,3 +64,38 @@ func TestARestoredCrewTakesTheRosterOfATimelineWhoseEraItIsIn(t *testing.T) {
 		}
 	})
 }
+
+// The timeline moves no seat while a recovery awaits acceptance, but one of an earlier release did.
+func TestALeftOutDiskIsKeptThoughItsSeatWasGivenAway(t *testing.T) {
+	for _, crewAnswers := range []bool{false, true} {
+		bubble(t, 4, 1, func(c *cluster) {
+			c.crewOf(3)
+			c.abandonA(func() {})
+			tenure := c.node(a).identity().Tenure
+			c.crash(a)
+			c.start(b, cc)
+			c.mustForce(b)
+			c.verify(b, cc)
+			next := c.changed(b, func(next *pb.Cluster) {
+				next.Tenures++
+				next.Metas = append(next.Metas, "D")
+				next.Crews[0].Seats[a] = &pb.Seat{Address: "D", Tenure: next.Tenures}
+			})
+			for _, m := range []int{b, cc} {
+				_ = c.node(m).Learn(c.t.Context(), next)
+			}
+			if !crewAnswers {
+				c.net.Isolate("A")
+			}
+			c.start(a)
+			_ = c.node(a).Learn(c.t.Context(), next)
+			c.net.Heal()
+			c.await("A's end", func() bool { return c.node(a).life.Err() != nil })
+			c.replaceDisk(a, c.copyDisk(a))
+			id, err := readIdentity(c.disks[a], "/data/meta/damaged-1")
+			if err != nil || roster.Tenure(id.Roster, "A") != tenure {
+				c.t.Errorf("A's data is not set aside with its seat: %v, %v", id, err)
+			}
+		})
+	}
+}

@@ -57,6 +57,7 @@ type link struct {
 	run, polls, challenge, echo uint64
 	flow                        flow
 	limps, stalls               bool
+	diskDelay                   time.Duration
 	outvoted                    []uint32
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
@@ -179,7 +180,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n], Outvoted: h.outvotedIn,
 			Limps: h.limps(), Stalls: h.stalls(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
-			Runs: h.knownRuns(), Undecided: h.undecidedIn,
+			Runs: h.knownRuns(), Undecided: h.undecidedIn, DiskDelay: int64(h.disk.watchdog.pace.delay()),
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgency = nil, routine
@@ -295,6 +296,7 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		return
 	}
 	l.heard, l.limps, l.stalls, l.outvoted = h.ticks, batch.Limps, batch.Stalls, batch.Outvoted
+	l.diskDelay = time.Duration(batch.DiskDelay)
 	for _, id := range batch.Undecided {
 		if g := h.Group(realm.Shard(id)); g != nil {
 			g.disputed.Store(true)

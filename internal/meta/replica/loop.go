@@ -168,7 +168,7 @@ func (h *Host) tick() {
 		return
 	}
 	h.checkProven()
-	h.resignWhereOutvoted()
+	h.resignWhereBarred()
 	for _, g := range h.groups {
 		g.suspendWhileUndecided()
 		g.tick()
@@ -220,6 +220,7 @@ func (h *Host) writeLog() {
 		if err != nil {
 			return
 		}
+		began := time.Now()
 		// A plain commit would not return a failed sync, but call Fatalf.
 		if err = h.disk.log.ApplyNoSyncWait(batch, pebble.Sync); err == nil {
 			err = batch.SyncWait()
@@ -228,6 +229,7 @@ func (h *Host) writeLog() {
 			h.stop(fmt.Errorf("syncing the Raft log in %s: %w", h.config.Dir, err))
 			return
 		}
+		h.disk.watchdog.pace.noteCall(began)
 		h.disk.synced.Add(1)
 		h.report(h.logSynced)
 		_ = batch.Close() // It only goes back to a pool.

@@ -63,11 +63,11 @@ func (g *Group) startTransfer(to member) {
 func (g *Group) bringUpToDate(r *reign, to member) error {
 	h := g.host
 	ctx := r.ctx
-	if g.outvoted() { // That has ended its work as a leader. But its log is sound, and its heir may need it.
+	if g.barred() { // That has ended its work as a leader. But its log is sound, and its heir may need it.
 		ctx = h.life
 	}
 	err := g.replay(ctx, r, to)
-	if !errors.Is(err, archive.ErrMissing) || g.outvoted() {
+	if !errors.Is(err, archive.ErrMissing) || g.barred() {
 		return err
 	}
 	h.log.Info("sending the whole state", "group", g.id, "to", h.address(to), "reason", err)

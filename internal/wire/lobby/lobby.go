@@ -28,7 +28,7 @@ const (
 )
 
 // Descriptors returns how many files this process may have open. Connections must
-// leave some of them, since a node that cannot open a file takes its disk for broken.
+// leave some of them, since a node that cannot open a file has to wait.
 func Descriptors() int {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Fails only on a bad argument.

@@ -34,6 +34,9 @@ type server struct {
 	desks    desks
 	anteroom anteroom
 
+	callers    atomic.Int64
+	maxCallers int64 // Of all roles together. 0 is no bound.
+
 	complained atomic.Pointer[time.Time]
 }
 
@@ -114,6 +117,12 @@ func (s *server) serve(socket net.Conn) {
 	if err != nil {
 		s.complain(socket.RemoteAddr().String(), err)
 		linger(socket)
+		return
+	}
+	defer s.callers.Add(-1)
+	if s.callers.Add(1) > s.maxCallers && s.maxCallers > 0 {
+		s.warn("a caller is turned away, since this node has too many connections: raise the limit on open files",
+			"peer", socket.RemoteAddr(), "limit", lobby.Descriptors())
 		return
 	}
 	account := s.budget.open(holder, socket.RemoteAddr())

@@ -103,6 +103,27 @@ func TestConnectionsLeaveDescriptorsForTheDisk(t *testing.T) {
 	}
 }
 
+func TestCallersWithoutTLSLeaveDescriptorsForTheDisk(t *testing.T) {
+	address := freeAddress(t)
+	const descriptors = 256
+	withDescriptors(t, descriptors, func() { listen(t, address, echo) })
+	served := 0
+	for range descriptors {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		_, err = conn.Write(append(Greeting(false), header{kind: kindRequest, call: 1}.frame(nil)...))
+		if _, unread := io.ReadFull(conn, make([]byte, len(Greeting(false))+headerSize)); err == nil && unread == nil {
+			served++
+		}
+	}
+	if served > descriptors*5/6 || served < descriptors*2/3 {
+		t.Errorf("callers have %d descriptors of %d", served, descriptors)
+	}
+}
+
 func TestAHandshakeIsNoLongerThanTheLargestCredentialNeeds(t *testing.T) {
 	issue, address := newIssuer(t), freeAddress(t)
 	serveOn(t, issue(as(credential.Server)), address, echo)

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
+)
+
+// Whoever has read rot is about to panic, with locks held that nobody could release, and only a new process can
+// follow that. But a restart beside a dead member stops a crew of three, and the log needs nothing of the state.
+// So one who has read rot in the state is held where it is. The member serves nobody, and keeps its log and
+// its vote, until the others can do without it (repair.go).
+
+// readRot is called on the goroutine that has read rot in a file. It returns once the host has stopped.
+func (d *disk) readRot(path, reason string) {
+	if isHashing() {
+		return
+	}
+	if h := d.voter.Load(); h != nil && strings.HasPrefix(path, d.path("state")) {
+		d.meetRot(reason)
+		if <-h.life.Done(); !errors.Is(context.Cause(h.life), ErrDamaged) {
+			return // The others may still need this disk at the next start.
+		}
+	}
+	err := d.recordDamage(d.damageMark(), reason)
+	if restart := d.restart.Load(); restart != nil && errors.Is(err, ErrDamaged) {
+		(*restart)(err)
+	}
+	d.fail(err)
+}
+
+// meetRot ends a voter's service in all its groups, since any of them may come to wait for the reader.
+func (d *disk) meetRot(reason string) {
+	d.holdsReader.Store(true)
+	d.voter.Load().noteRot(&scrub.Rot{Path: d.path("state"), Reason: errors.New(reason)})
+}
