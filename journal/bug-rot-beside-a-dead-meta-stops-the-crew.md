@@ -12,8 +12,10 @@
 It gives up its data once a majority without it is whole. If it is stopped before that, its disk gets no mark.
 
 The held reader may have its group's lock. With a `sync.RWMutex` that stopped the simulated clock, and an older test hung. That lock now waits on a `sync.Cond`.
+Another older test showed that two members whose disks refused a read for a moment waited for each other for good. After a refused read, a member now begins anew as soon as all the others answer.
 
 **Test** `TestAMemberThatReadsRotBesideADeadOneGoesOnVoting` in `internal/meta/replica`, with wrong checksums and bad blocks, and `TestRotBesideADeadMemberCostsNoDisk`.
+`TestMetaThatReadsRotBesideADeadOneStopsNobody` in `internal/lab/e2e` has real processes.
 
 **Cost** A refill begins two seconds later. A member that is held applies nothing more, so its log grows until the third is back. If it is told to stop meanwhile, it may end with a panic.
 

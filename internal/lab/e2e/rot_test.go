@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +19,15 @@ import (
 
 func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
 	t.Parallel()
+	haveAMetaReadRot(t, false)
+}
+
+func TestMetaThatReadsRotBesideADeadOneStopsNobody(t *testing.T) {
+	t.Parallel()
+	haveAMetaReadRot(t, true)
+}
+
+func haveAMetaReadRot(t *testing.T, besideADeadOne bool) {
 	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 1})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
@@ -52,6 +63,20 @@ func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
 		spoil(t, table, names)
 	}
 
+	if besideADeadOne {
+		dead := local.Node{Kind: local.Meta, Index: 2}
+		check(t, cluster.Kill(dead))
+		labtest.Eventually(t, patience, func() error {
+			eachName(func(tree *client.FS, name string) error { _, err := tree.Stat(ctx, name); return err })
+			status, err := cluster.Status(ctx)
+			if err == nil && !strings.Contains(fmt.Sprint(status.Problems), "damaged disk") {
+				err = fmt.Errorf("no rot is reported: %q", status.Problems)
+			}
+			return err
+		})
+		eachName(func(tree *client.FS, name string) error { return tree.Mkdir(ctx, name+".later", 0o755) })
+		check(t, cluster.Start(dead))
+	}
 	labtest.Eventually(t, patience, func() error { // It reads the names once it leads again.
 		eachName(func(tree *client.FS, name string) error { _, err := tree.Stat(ctx, name); return err })
 		_, err := os.Stat(cluster.DataDir(victim) + "/damaged-1")

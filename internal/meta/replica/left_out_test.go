@@ -68,8 +68,8 @@ func TestARestoredCrewTakesTheRosterOfATimelineWhoseEraItIsIn(t *testing.T) {
 // The timeline moves no seat while a recovery awaits acceptance, but one of an earlier release did.
 func TestALeftOutDiskIsKeptThoughItsSeatWasGivenAway(t *testing.T) {
 	for _, crewAnswers := range []bool{false, true} {
-		bubble(t, 4, 1, func(c *cluster) {
-			c.crewOf(3)
+		bubble(t, 3, 1, func(c *cluster) {
+			c.up()
 			c.abandonA(func() {})
 			tenure := c.node(a).identity().Tenure
 			c.crash(a)

@@ -3,9 +3,12 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Whoever has read rot is about to panic, with locks held that nobody could release, and only a new process can
@@ -20,7 +23,7 @@ func (d *disk) readRot(path, reason string) {
 	}
 	if h := d.voter.Load(); h != nil && strings.HasPrefix(path, d.path("state")) {
 		d.meetRot(reason)
-		if <-h.life.Done(); !errors.Is(context.Cause(h.life), ErrDamaged) {
+		if h.holdReader(); h.life.Err() != nil && !errors.Is(context.Cause(h.life), ErrDamaged) {
 			return // The others may still need this disk at the next start.
 		}
 	}
@@ -35,4 +38,17 @@ func (d *disk) readRot(path, reason string) {
 func (d *disk) meetRot(reason string) {
 	d.holdsReader.Store(true)
 	d.voter.Load().noteRot(&scrub.Rot{Path: d.path("state"), Reason: errors.New(reason)})
+}
+
+// holdReader waits for the host's end. But a refused read may be a passing fault of several members, who would all
+// wait for each other. A restart cures that and costs no data that is needed (refill.go), so it waits only for those who are away.
+func (h *Host) holdReader() {
+	isAway := func(address string) bool {
+		return address != h.config.Self && askIdentity(h.life, h.config.Node, h.Roster(), address) == nil
+	}
+	for !h.disk.watchdog.refused.Load() || slices.ContainsFunc(roster.Addresses(h.crew.Load()), isAway) {
+		if wire.Sleep(h.life, pollTimeout) != nil {
+			return
+		}
+	}
 }
