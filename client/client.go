@@ -29,7 +29,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -78,7 +77,7 @@ type Config struct {
 	// small frame that is being closed, if the link has proved fast enough.
 	ForwardAbove int
 	// ReadLeases is the operator's word that this machine's clocks run on while it is paused.
-	// Without it the client relies on its clocks only if it finds that it is on no hypervisor.
+	// Without it the client relies on no clock.
 	ReadLeases bool
 	// NoReadLeases makes the client rely on no clock, whatever ReadLeases says. Every call then asks a shard.
 	NoReadLeases bool
@@ -144,10 +143,11 @@ type Client struct {
 
 	writers     map[*File]bool    // The handles that are open for writing in this session.
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
-	lostSession *session          // The latest that was lost, under which a stuck client is listed.
-	losses      uint64            // See Losses.
-	resets      uint64            // How many it has carried out.
-	resetsSaid  uint64            // How many of those the timeline has heard of.
+	lostLocks   lostLocks
+	lostSession *session // The latest that was lost, under which a stuck client is listed.
+	losses      uint64   // See Losses.
+	resets      uint64   // How many it has carried out.
+	resetsSaid  uint64   // How many of those the timeline has heard of.
 
 	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
@@ -157,18 +157,18 @@ type Client struct {
 
 // Connect finds the cluster and opens a session. The context bounds only that.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	return connect(ctx, config, func(c *Client) error { return c.openFirstSession(ctx) })
+	return connect(ctx, config, transport.Identity{}, func(c *Client) error { return c.openFirstSession(ctx) })
 }
 
 // connect calls a function that gives the client its session, once it has found the cluster.
-func connect(ctx context.Context, config Config, getSession func(*Client) error) (*Client, error) {
+func connect(ctx context.Context, config Config, earlier transport.Identity, getSession func(*Client) error) (*Client, error) {
 	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
 		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	if config.NoReadLeases = !config.takesReadLeases(os.DirFS("/")); config.NoReadLeases {
+	if config.NoReadLeases = !config.takesReadLeases(); config.NoReadLeases {
 		config.Log.Info("relying on no clock, so every call in the live tree asks a server; see --read-leases")
 	}
 	c := &Client{
@@ -181,7 +181,7 @@ func connect(ctx context.Context, config Config, getSession func(*Client) error)
 	c.tree = newTree(c)
 	if config.Network == nil {
 		var err error
-		if c.sockets, err = transport.Open(config.Credential); err != nil {
+		if c.sockets, err = transport.Reopen(config.Credential, earlier); err != nil {
 			return nil, err
 		}
 		config.Network = c.sockets

@@ -74,6 +74,7 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 
 // endOpen gives the answer to an open, and remembers the thread if the kernel will try again.
 func (r *request) endOpen(err error) fuse.Status {
+	r.sightings.Delete(r.caller.Pid)
 	status := fuse.Status(syscall.ESTALE)
 	if !errors.Is(err, errWalkAgain) {
 		status = r.status(err)
@@ -108,9 +109,6 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if status := r.checkWay(r.node); !status.Ok() { // No lookup in this directory has come first.
-		return status
-	}
 	file, err := f.client.CreateUnnamed(r.ctx, r.node.ID, client.OpenOptions{
 		Flags: int(in.Flags) & syscall.O_ACCMODE, Mode: in.Mode & 0o7777, Umask: in.Umask, UID: in.Uid, GID: in.Gid,
 	})
