@@ -11,5 +11,6 @@
 **Fix** No seat changes hands until the recovery is accepted, so there is no such roster. `metas drain` and `remove` say so. To stamp each roster with its era would have kept them working, but every comparison of rosters would have had to know of it.
 
 **Test** `TestRunbookABetterDiskOutlastsASpare` in `internal/lab/sim`, which now leaves the spare its directory.
+No seat moves in it any more, so `TestALeftOutDiskIsKeptThoughItsSeatWasGivenAway` in `internal/meta/replica` has that case.
 
 **Cost** A crew stays a member short until the recovery is accepted, unless an empty meta is started at the missing one's address.

@@ -12,5 +12,6 @@
 At first a member also took the roster if nobody answered while its heir had yet to catch up. A host that was stopping to set its data aside heard nobody, and so stored it after all. The heir must now answer.
 
 **Test** `TestRunbookABetterDiskOutlastsASpare` in `internal/lab/sim`. The reproducer says "right".
+No seat moves in it any more, so `TestALeftOutDiskIsKeptThoughItsSeatWasGivenAway` in `internal/meta/replica` has that case.
 
 **Cost** A crew stays a member short until the recovery is accepted, [even if an operator asks](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md). A drained meta asks its crew once more.

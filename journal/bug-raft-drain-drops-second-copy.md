@@ -24,6 +24,7 @@ The reproducer says "right".
 **Cost** The protocol is version 4. The disk's format stays. A drain takes a second or two longer, and that of a node that has just died up to 10 s. During the last pass,
 in which both nodes read the whole state once, the crew has one member less. A drain needs a working link between the two nodes.
 The heir of a dead node starts about a second later. If another member restarts just then, the crew waits for the dead node or an empty one at its address, as it would have before the move.
+In a crew of three, a restart during the last pass of a live node's drain stops the crew until that pass ends, since [two members cannot vouch for each other](bug-raft-one-dead-one-restarted-waits.md). It needs no operator, and a crew of five does not stop (`TestARestartDuringTheLastPassOfADrainNeedsNoOperator`).
 
 **Attack** A second reader broke the first fix in four ways. Each is mended, and has a test that failed before.
 

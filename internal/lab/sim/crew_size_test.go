@@ -43,3 +43,32 @@ func TestAClusterKeepsItsCrewsOfThreeUnderTheDefaultOfFive(t *testing.T) {
 		must(err)
 	})
 }
+
+func TestARestartDuringTheLastPassOfADrainNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, seats := range []int{3, 5} {
+		directed(t, Options{Metas: seats + 1, Joiners: 1, Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+			fs := c.Connect("render").FS()
+			for _, meta := range c.Metas[seats/2+1 : seats] { // So that the seat waits, with its copy made.
+				c.Net.Isolate(meta.Name)
+			}
+			must(frames(ctx, fs, "/frame", 10))
+			time.Sleep(3 * time.Second)
+			drained := c.beginDrain(ctx, "meta1")
+			time.Sleep(3 * time.Second)
+			c.holdUpCopies()
+			c.Net.Heal()
+			must(c.awaitSeat(ctx, c.Metas[seats].Name))
+			c.Metas[0].Kill()
+			c.Metas[0].Start()
+			if time.Sleep(10 * time.Second); seats == 5 {
+				limited, cancel := context.WithTimeout(ctx, 10*time.Second)
+				defer cancel()
+				must(fs.Mkdir(limited, "/meanwhile", 0o755))
+			}
+			c.Net.SetHook(nil)
+			must(<-drained)
+			must(holdsFrames(ctx, fs, "/frame", 10))
+		})
+	}
+}

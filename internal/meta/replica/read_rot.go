@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -43,6 +44,10 @@ func (d *disk) meetRot(reason string) {
 // holdReader waits for the host's end. But a refused read may be a passing fault of several members, who would all
 // wait for each other. A restart cures that and costs no data that is needed (refill.go), so it waits only for those who are away.
 func (h *Host) holdReader() {
+	if h.life.Err() != nil {
+		time.Sleep(tickEvery) // Until it is closed, Pebble repeats a failed compaction without any pause.
+		return
+	}
 	isAway := func(address string) bool {
 		return address != h.config.Self && askIdentity(h.life, h.config.Node, h.Roster(), address) == nil
 	}
