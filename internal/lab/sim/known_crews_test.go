@@ -3,9 +3,7 @@
 package sim
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/known"
 )
