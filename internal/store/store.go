@@ -63,7 +63,6 @@ var ErrRemoved = errors.New("this store has been removed from the cluster")
 
 // Run serves until the context ends (nil) or the store fails.
 func Run(ctx context.Context, config Config) error {
-	config.FS = durable.AwaitDescriptors(config.FS)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Advertise = cmp.Or(config.Advertise, config.Listen)
 	if config.Capacity < 0 {
@@ -166,7 +165,8 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		return err
 	}
 	s.engine, err = engine.Open(ctx, engine.Config{
-		FS: config.FS, Dir: config.Dir, IndexHome: config.IndexHome, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
+		FS: durable.AwaitDescriptors(config.FS), Dir: config.Dir,
+		IndexHome: config.IndexHome, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)
