@@ -192,6 +192,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [One yardstick for realmfs and its peers](comparing-with-peers.md)
 - [Past measurements](past-measurements.md)
 - [Campaigns of faults](campaigns.md)
+- [An independent check of the promises, at level 3](check-of-level-3.md)
 - [Changes to the fault tests and their judge](test-changes.md)
 - [The work that CI refused](refused-work.md)
 - [A second reading of the marker, the private copy, mapped writes and the page cache](reading-the-new-mount.md)
@@ -291,7 +292,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
 | [Whoever takes over a site cache can give its mounts false bytes](bug-site-cache-gives-false-bytes.md) | Fixed |
-| [A mount on a very slow link is fenced after 30 minutes](bug-very-slow-link-is-fenced.md) | Fixed |
+| [A mount on a very slow link is fenced after 30 minutes](bug-very-slow-link-is-fenced.md) | Open |
 | [A crew that misses the end of a recovery has the next one repeat a rollback again](bug-recovery-end-unheard-repeats-a-rollback.md) | Fixed |
 | [A server passed on a stranger's refusal as its own, and the mount dropped its accepted writes](bug-server-passes-on-a-strangers-refusal.md) | Fixed |
 | [A shard on old disks could make a wary store delete a last copy](bug-store-reassured-by-old-disks.md) | Fixed |
@@ -652,6 +653,17 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A restart during `shards add` left the new shard's replicas with different records](bug-meta-shard-added-beside-a-restart-diverges.md) | Fixed |
 | [A snapshot waits for a shard that is down, though that holds nothing of it any more](bug-meta-snapshot-waits-for-a-shard-it-has-left.md) | Open |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
+| [A moved shot's emptied pass is missed from its new parent](bug-user-moved-shot-hides-an-emptied-pass.md) | Fixed |
+| [A limited mount calls a shot safe whose past it cannot see](bug-user-limited-mount-gives-a-kinder-verdict.md) | Fixed |
+| [A limited mount misses a frame range that is set above its subtree](bug-user-limited-mount-misses-an-inherited-range.md) | Fixed |
+| [Half a second take is safe if it overwrites frames in place](bug-user-frames-overwritten-in-place-mix-nothing.md) | Fixed |
+| [On a render node, `--when-complete` leaves an unsafe snapshot under its name](bug-user-render-node-leaves-an-unsafe-snapshot.md) | Fixed |
+| [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Fixed |
+| [The console cannot judge frames that each have a directory](bug-user-console-cannot-judge-frame-directories.md) | Fixed |
+| [A killed writer's file is finished if others write too](bug-fix-killed-writer-is-finished.md) | Fixed |
+| [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Fixed |
+| [A finished shot such as `1001/beauty.1001.exr` is never safe](bug-fix-numbered-frames-in-their-own-directories-are-refused.md) | Fixed |
+| [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Open |
 | [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
 | [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
 | [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |
@@ -661,7 +673,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A file that was opened while a write waited got a second inode for good](bug-mount-open-during-a-wait-splits-the-file.md) | Fixed |
 | [A large `RWF_APPEND` overwrote another mount's bytes, if anybody called `stat` meanwhile](bug-mount-synchronous-append-overwrites-other-mounts-bytes.md) | Fixed |
 | [With `--kernel-cache`, a moved directory's name was sometimes never kept again](bug-moved-directorys-name-is-never-kept.md) | Fixed |
-| [A write can get ENOSPC while there is room](bug-no-space-with-room-free.md) | Open |
+| [A write can get ENOSPC while there is room](bug-no-space-with-room-free.md) | Fixed |
 | [A backup kept the wrong records of one follower](bug-operator-backup-keeps-a-followers-wrong-records.md) | Fixed |
 | [A recovery that was forced beside a restored meta became a restore, and set the sound disks aside](bug-operator-forced-recovery-beside-a-restored-meta.md) | Fixed |
 | [A removed store that turned up with given-up data was refused, and told to empty itself](bug-operator-given-up-store-returns-and-is-told-to-empty-itself.md) | Fixed |
@@ -684,7 +696,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
 | [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |
 | [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md) | Fixed |
-| [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Open |
+| [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Fixed |
+| [The writers of one file waited twice as long for ENOSPC](bug-shared-file-stretches-the-wait-for-room.md) | Fixed |
+| [With TLS, a store that restarted while the timeline was down served no reads](bug-restarted-store-needs-the-timeline.md) | Fixed |
 | [A drain of the stores with the last pieces of coded data was accepted](bug-store-drain-of-last-pieces-is-accepted.md) | Fixed |
 | [A drain was accepted, and never ended, if the room was in the wrong failure domains](bug-store-drain-without-room-in-its-domain.md) | Fixed |
 | [After coded data was given up, replacing one more disk left the cluster unhealthy](bug-store-given-up-stripes-stall-later-repairs.md) | Fixed |

@@ -54,7 +54,7 @@ type Service struct {
 // Serve makes the router's node answer calls to the timeline.
 func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	s := &Service{config: config, router: router, log: log}
-	wire.CallBack.Handle(router.Node, s.callBack)
+	wire.ServeCallBack(router.Node)
 	handle(s, wire.OpenSession, (*leader).openSession)
 	handle(s, wire.EndSession, (*leader).leave)
 	handle(s, wire.Heartbeat, (*leader).heartbeat)
@@ -155,11 +155,15 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
 	}
+	if err := l.checkProvisional(wire.Caller(ctx), request); err != nil {
+		return nil, err
+	}
 	if (request.Snapshot.Reserves || request.Replaces != 0) && l.mayReserve() {
 		return l.createReserved(ctx, request)
 	}
 	request.Replaces = 0
-	request.Snapshot = asked(request.Snapshot)
+	snapshot := asked(request.Snapshot)
+	snapshot.Destined, request.Snapshot = request.Snapshot.Destined, snapshot
 	if err := l.flush(ctx, request.Ticket, request.Snapshot.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
 		return nil, err
 	}
