@@ -33,6 +33,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -166,7 +167,8 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		return err
 	}
 	s.engine, err = engine.Open(ctx, engine.Config{
-		FS: config.FS, Dir: config.Dir, IndexHome: config.IndexHome, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
+		FS: durable.AwaitDescriptors(config.FS), Dir: config.Dir,
+		IndexHome: config.IndexHome, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)
