@@ -631,6 +631,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |
 | [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md) | Fixed |
 | [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
+| [Saves and deletions hung once only one of three failure domains had room](bug-upgrade-full-domains-hang-writes-and-deletes.md) | Fixed |
 | [A store in a third failure domain stopped all writes](bug-ledger-new-store-stops-all-writes.md) | Fixed |
 | [The manual said that a workstation can delete a snapshot](bug-copy-samba-cannot-delete-a-snapshot.md) | Fixed |
 | [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md) | Fixed |

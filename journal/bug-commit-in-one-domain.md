@@ -16,5 +16,5 @@ With two domains the rule would stop all writes whenever one is down, so it does
 **Tests.** `TestNoWriteIsConfirmedWhileOnlyOneOfThreeDomainsIsUp`, `TestTwoCopiesInOneDomainAreNoQuorum`, `TestACommitNeedsCopiesInTwoOfThreeFailureDomains`,
 and `TestWritesGoOnAsAClusterGrowsFromOneDomainToThree` for the moment at which the rule begins to apply.
 
-**Cost.** Writes wait while the stores of only one domain are up, or have room. In a group with two members in one domain, a save waits for the third.
+**Cost.** Writes wait while the stores of only one domain are up, and [are refused](bug-upgrade-full-domains-hang-writes-and-deletes.md) while only those have room. In a group with two members in one domain, a save waits for the third.
 A mount of an earlier release that patches an object of a group in one domain waits until that group has been widened.

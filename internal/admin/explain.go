@@ -153,7 +153,7 @@ func (s *survey) explainDomains(cluster *placement.Map) {
 			narrow = append(narrow, fmt.Sprintf("group %d (%s)", group.Id, whereIs(cluster, group)))
 		}
 	}
-	quorum := func(group *pb.Group) bool { return cluster.Up(group) >= placement.Quorum }
+	quorum := func(group *pb.Group) bool { return cluster.Up(group) >= placement.Quorum && cluster.HasRoom(group) }
 	if slices.ContainsFunc(cluster.Groups, quorum) && !slices.ContainsFunc(cluster.Groups, cluster.Writable) {
 		s.Ill(Trouble{
 			What:     "no replica group has stores up in two failure domains",
@@ -183,7 +183,7 @@ func (s *survey) explainRoom(cluster *placement.Map) {
 	writable, unplaced := len(cluster.Groups) == 0, 0
 	for _, group := range cluster.Groups {
 		// Clients go by the map, and also by what a store tells them itself.
-		writable = writable || cluster.HasRoom(group) && !slices.ContainsFunc(group.Members, func(id uint32) bool { return full[id] })
+		writable = writable || !cluster.LacksRoom(group, func(id uint32) bool { return full[id] || cluster.Store(id).GetFull() })
 		if cluster.Up(group) > 0 && slices.ContainsFunc(group.Members, func(id uint32) bool { return cluster.Store(id).GetOut() }) {
 			unplaced++
 		}

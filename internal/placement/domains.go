@@ -51,6 +51,22 @@ func (m *Map) Narrow(group *pb.Group) bool {
 	return span < Replicas && span < m.domainsWanted()
 }
 
+// Confined reports whether a replica group can confirm no write even with all its members, since they share a failure domain.
+func (m *Map) Confined(group *pb.Group) bool {
+	return !m.Quorate(group, func(uint32) bool { return true })
+}
+
+// Elsewhere returns the stores that are up, are to stay, and are in none of a group's failure domains.
+func (m *Map) Elsewhere(group *pb.Group) (ids []uint32) {
+	domains := m.Domains(group)
+	for _, store := range m.Stores {
+		if !store.Down && !store.Draining && !slices.Contains(domains, store.Domain) {
+			ids = append(ids, store.Id)
+		}
+	}
+	return ids
+}
+
 // Widens reports whether a store's copies of a narrow group would outlast the loss of its
 // members' domains. Such a store keeps them, unless it is dead and an operator has drained it.
 func (m *Map) Widens(group *pb.Group, id uint32) bool {

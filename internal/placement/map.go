@@ -141,9 +141,15 @@ func (m *Map) Writable(group *pb.Group) bool {
 	return m.Quorate(group, func(member uint32) bool { return !m.Store(member).GetDown() })
 }
 
-// HasRoom reports whether a group takes new objects: none of its members is full.
+// HasRoom reports whether a group takes new objects, as far as the map knows which stores are full.
 func (m *Map) HasRoom(group *pb.Group) bool {
-	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool { return m.Store(id).GetFull() })
+	return !m.LacksRoom(group, func(id uint32) bool { return m.Store(id).GetFull() })
+}
+
+// LacksRoom reports whether a full store keeps new objects from a group. That is one of its members or,
+// since a confined group needs a member in another failure domain, a store that might otherwise become that.
+func (m *Map) LacksRoom(group *pb.Group, full func(store uint32) bool) bool {
+	return slices.ContainsFunc(group.GetMembers(), full) || m.Confined(group) && slices.ContainsFunc(m.Elsewhere(group), full)
 }
 
 // Degraded reports whether a store on which a group relies is down.

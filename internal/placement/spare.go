@@ -10,7 +10,7 @@ import (
 func Spare(cluster *Map, health map[uint32]Health) (total uint64) {
 	counted := map[uint32]bool{}
 	for _, group := range cluster.Groups {
-		if slices.ContainsFunc(group.Members, func(id uint32) bool { return counted[id] }) {
+		if cluster.Confined(group) || slices.ContainsFunc(group.Members, func(id uint32) bool { return counted[id] }) {
 			continue
 		}
 		least := uint64(math.MaxUint64)

@@ -126,7 +126,7 @@ func (p *Pool) Wait() { p.calls.Wait() }
 // Map returns the newest cluster map that the pool has.
 func (p *Pool) Map() *placement.Map { return p.current.Load().Map }
 
-// Full reports whether every group has a member that is full.
+// Full reports whether every group lacks room.
 func (p *Pool) Full() bool { return p.current.Load().full }
 
 // Update takes in a change to the map. It replaces a map from before the era.
@@ -177,7 +177,7 @@ func (p *Pool) scatter(n uint64) uint64 { return rand.NewPCG(p.seed, n).Uint64()
 func (v *view) manyStores() bool { return len(v.Stores) >= manyStores }
 
 func (v *view) hasRoom(group *pb.Group) bool {
-	return !slices.ContainsFunc(group.GetMembers(), v.isFull)
+	return !v.LacksRoom(group, v.isFull)
 }
 
 func (v *view) isFull(store uint32) bool {
@@ -189,7 +189,8 @@ func (v *view) isFull(store uint32) bool {
 type fitness int
 
 const (
-	crammed  fitness = iota // A member is full.
+	confined fitness = iota // No write can succeed, since all members are in one failure domain.
+	crammed                 // A member is full.
 	broken                  // Too few members seem to work, or those are all in one failure domain.
 	degraded                // A write should succeed, with a copy missing.
 	healthy
@@ -198,6 +199,8 @@ const (
 func (p *Pool) fitness(v *view, group *pb.Group, now time.Time) fitness {
 	keepsUp := func(id uint32) bool { return p.working(v, id, now) && p.behind[id] < slowBytes }
 	switch {
+	case v.Confined(group):
+		return confined
 	case !v.hasRoom(group):
 		return crammed
 	case !v.Quorate(group, keepsUp):

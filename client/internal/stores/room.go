@@ -65,7 +65,7 @@ func (p *Pool) roomiest(v *view) []*pb.Group {
 	}
 	full := by[crammed]
 	rand.Shuffle(len(full), func(i, j int) { full[i], full[j] = full[j], full[i] })
-	return slices.Concat(by[healthy], by[degraded], by[broken], full[:min(len(full), favourites)])
+	return slices.Concat(by[healthy], by[degraded], by[broken], full[:min(len(full), favourites)], by[confined])
 }
 
 // Reserve has some group keep room for the bytes that the session has accepted, and for more. It returns how
@@ -162,6 +162,12 @@ func (p *Pool) Foresee(ctx context.Context, r *Reservation, need pb.ReserveReque
 	calls.Wait()
 	outlook := NoRoom
 	for _, group := range v.Groups {
+		if v.Confined(group) {
+			if v.mayWiden(group) {
+				outlook = max(outlook, RoomIsComing)
+			}
+			continue
+		}
 		worst, answers := RoomIsReserved, 0
 		for _, id := range group.Members {
 			if i, asked := slices.BinarySearch(stores, id); asked && votes[i].verdict != silent {
@@ -176,6 +182,14 @@ func (p *Pool) Foresee(ctx context.Context, r *Reservation, need pb.ReserveReque
 		outlook = max(outlook, worst)
 	}
 	return outlook
+}
+
+// mayWiden reports whether a confined group may be about to get a member in another failure domain:
+// no store there is full, or one with room has yet to get its first group.
+func (v *view) mayWiden(group *pb.Group) bool {
+	return v.hasRoom(group) || slices.ContainsFunc(v.Elsewhere(group), func(id uint32) bool {
+		return !v.isFull(id) && !slices.ContainsFunc(v.Groups, func(g *pb.Group) bool { return slices.Contains(g.Members, id) })
+	})
 }
 
 func (p *Pool) prospect(ctx context.Context, store *pb.Store, numbers *Numbers, need pb.ReserveRequest_Need, bytes int64) vote {
@@ -269,7 +283,7 @@ func (c *canvass) foregone(group *pb.Group) verdict {
 		return unknown
 	case c.view.Quorate(group, willing):
 		return silent
-	case refused || slices.ContainsFunc(c.view.Groups, c.view.Writable):
+	case refused || !c.view.hasRoom(group) || slices.ContainsFunc(c.view.Groups, c.view.Writable):
 		return no
 	}
 	return silent // It is all in one failure domain, and what the cluster lacks is a second one, not room.

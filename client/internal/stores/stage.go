@@ -192,7 +192,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, group *p
 	if group == nil {
 		return nil, errors.New("the cluster has no replica group yet")
 	}
-	if !v.Quorate(group, func(uint32) bool { return true }) {
+	if v.Confined(group) {
 		return nil, fmt.Errorf("replica group %d is all in one failure domain", group.Id)
 	}
 	if err := p.probe(ctx, v, group.Members, placement.Quorum, patience); err != nil {

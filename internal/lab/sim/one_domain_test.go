@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,5 +121,54 @@ func TestWritesGoOnAsAClusterGetsItsThirdDomainWhileAStoreIsDown(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Groups that are all in the large domain have room, but can confirm no write.
+func TestSavesAreRefusedOnceOnlyOneOfThreeDomainsHasRoom(t *testing.T) {
+	t.Parallel()
+	for name, small := range map[string][2]int64{"equal": {24 << 20, 24 << 20}, "unequal": {24 << 20, 32 << 20}, "full from the start": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			place := func(k int) (string, int64) {
+				if k < 3 {
+					return "large", 0
+				}
+				return fmt.Sprint("small", k), small[k-3]
+			}
+			withColdStore(t, Options{Stores: 3, Shards: 1, Place: place}, func(s *coldStore) {
+				s.fill("/a", 200, 300_000, 300_000)
+				for range small {
+					s.addStore()
+					synctest.Wait()
+				}
+				time.Sleep(25 * time.Second)
+				fs := s.writer.FS()
+				for i := 0; ; i++ {
+					name, frame := fmt.Sprint("/", i), s.noise(300_000)
+					ctx, cancel := context.WithTimeout(s.ctx, 100*time.Second)
+					file, err := fs.Open(ctx, name, os.O_WRONLY|os.O_CREATE, 0o644)
+					s.must(err)
+					_, err = file.WriteAt(ctx, frame, 0)
+					s.must(file.Close(ctx))
+					if cancel(); errors.Is(err, syscall.ENOSPC) {
+						break
+					}
+					s.must(err)
+					s.files[name] = frame
+				}
+				report, err := s.status(s.ctx)
+				if s.must(err); !strings.Contains(fmt.Sprint(report.Problems), "the cluster is full") || strings.Contains(fmt.Sprint(report.Problems), "writes wait") {
+					s.t.Errorf("the problems are %q", report.Problems)
+				}
+				s.checkFiles()
+				for _, name := range s.liveNames() {
+					s.must(fs.Unlink(s.ctx, name))
+				}
+				if small[0] > 1 {
+					time.Sleep(time.Minute)
+					s.fill("/b", 10, 300_000, 300_000)
+				}
+			})
+		})
 	}
 }
