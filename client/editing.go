@@ -1,21 +1,43 @@
 package client
 
 import (
+	"math"
+	"slices"
+	"sort"
+
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-// A shard sees whole objects and no handles. So only the client can tell it whether a change begins to replace what an
-// earlier writer has finished, which counts as a rewrite, and whether it makes up for what a dead writer has left undone.
+// A shard sees whole objects and no handles. So only the client can tell it whether a handle has replaced all that an
+// earlier writer had finished, which counts as a rewrite, and whether it makes up for what a dead writer has left undone.
 
 // editing is what a handle has done to the contents that it found.
 type editing struct {
-	found   uint64 // The file's size before the handle's first change, less what it has cut off.
-	covered uint64 // It has written all bytes before this one.
-	// mayRewrite says that what it found was closed, and that it has yet to replace any of that.
-	mayRewrite bool
+	left       []span                 // The bytes that it has neither written nor cut off, in order.
+	mayRewrite bool                   // What it found was closed.
 	isFrame    func(name string) bool // See KnowFrames. It may be nil.
+}
+
+// span is the bytes [from, to).
+type span struct{ from, to uint64 }
+
+// maxSpansLeft bounds editing.left. A write that would exceed it is not counted.
+const maxSpansLeft = 1 << 14
+
+// replace takes the bytes [from, to) out of those that are left, and reports whether they were the last.
+func (e *editing) replace(from, to uint64) bool {
+	i := sort.Search(len(e.left), func(i int) bool { return e.left[i].to > from })
+	j := sort.Search(len(e.left), func(j int) bool { return e.left[j].from >= to })
+	if i >= j {
+		return false
+	}
+	ends := slices.DeleteFunc([]span{{e.left[i].from, from}, {to, e.left[j-1].to}}, func(s span) bool { return s.from >= s.to })
+	if len(e.left)-(j-i)+len(ends) <= maxSpansLeft {
+		e.left = slices.Replace(e.left, i, j, ends...)
+	}
+	return len(e.left) == 0
 }
 
 // KnowFrames tells a handle which names are those of frames. One that a dead writer has left
@@ -35,17 +57,16 @@ type edit struct {
 // describeLocked notes in a change what one edit of a file of the given size means. The handle has yet to count that.
 func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	e, n, first := &f.editing, f.inode, f.writes == 0 && !f.created
-	if first {
-		e.found, e.mayRewrite = was, !n.unclosed
+	if first && was > 0 {
+		e.left, e.mayRewrite = []span{{0, was}}, !n.unclosed
 	}
-	rewrites, renews := e.mayRewrite && what.from < e.found, what.truncates && what.from <= was
 	if what.truncates {
-		e.found = min(e.found, what.from)
-	} else if what.from <= e.covered {
-		renews, e.covered = e.covered < e.found && e.found <= what.to, max(e.covered, what.to)
+		what.to = math.MaxUint64
 	}
-	renews = renews || first && (e.isFrame == nil || !e.isFrame(string(n.Record().Name)))
-	e.mayRewrite, n.unclosed = e.mayRewrite && !rewrites, true
+	replaced := e.replace(what.from, what.to)
+	rewrites, renews := replaced && e.mayRewrite, replaced || what.truncates && what.from <= was
+	renews = renews || first && (was == 0 || e.isFrame == nil || !e.isFrame(string(n.Record().Name)))
+	n.unclosed = true
 	told := roster.Level(f.client.router.Cluster()) >= level.Three
 	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites && told, ch.Renews || renews || !told
 }

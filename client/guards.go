@@ -62,13 +62,3 @@ func (c *Client) climb(ctx context.Context, dir Node, top uint64, visit func(Att
 	}
 	return syscall.ELOOP
 }
-
-// PlaceOf returns where a live directory is. For the root, and for one that has been removed, the name is empty.
-func (c *Client) PlaceOf(ctx context.Context, dir Node) (place Place, err error) {
-	err = c.inspect(ctx, dir, Latest, func(n *inode) {
-		if r := n.Record(); len(r.Parents) > 0 {
-			place = Place{Dir: Node{Ino: r.Parents[0]}, Name: string(r.Name)}
-		}
-	})
-	return place, err
-}

@@ -92,8 +92,6 @@ type Attr struct {
 type Removals struct {
 	Count uint32 // It takes in their rewrites.
 	Index uint64 // Places the last removal among the shard's values of WrittenIndex. It is 0 if that is unknown.
-	// PreviousIndex is the WrittenIndex of the name's previous contents, whether those were removed or overwritten, or 0.
-	PreviousIndex uint64
 }
 
 // Removals is zero for a file that got its name before format level 3. ReplacedSize counts those files too.

@@ -13,11 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Snapshot describes a snapshot as seen from a directory that it holds.
@@ -94,10 +92,6 @@ type SnapshotOptions struct {
 	Reserves bool
 	// Replaces is the sequence of the directory's reserving snapshot, which goes in the same step. If it has gone before, the call gives ENOENT.
 	Replaces uint64
-	// Provisional takes it under another name, which the result shows. A cluster below format level 3 disregards that.
-	Provisional bool
-	// Confirms is a provisional snapshot that was taken for this name. It gets the name, and no other is taken.
-	Confirms Snapshot
 }
 
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
@@ -108,19 +102,10 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 	}
 	c.awaitFinished(ctx)
 	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin, Reserves: options.Reserves}
-	if options.Provisional && roster.Level(c.router.Cluster()) >= level.Three {
-		snapshot.Name, snapshot.Destined = []byte(realm.ProvisionalPrefix+TimeName(time.Now())), snapshot.Name
-	}
-	var confirms *pb.DeleteSnapshotRequest
-	if was := options.Confirms; was.Sequence != 0 {
-		c.mu.Lock()
-		confirms = &pb.DeleteSnapshotRequest{Name: []byte(was.Name), Sequence: was.Sequence, Surrendered: c.tree.Cache().SurrenderSnapshotName(dir.Ino, was.Name)}
-		c.mu.Unlock()
-	}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
 		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline,
-			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush), Replaces: options.Replaces, Confirms: confirms})
+			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush), Replaces: options.Replaces})
 	})
 	if err != nil {
 		return Snapshot{}, err

@@ -1,6 +1,6 @@
 # Half a second take is safe if it overwrites frames in place
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** An independent tester of the check (a model). Its script was lost, so the developer (a model) rebuilt the case from its name and cause.
 
@@ -8,8 +8,9 @@
 
 **Cause** Only a truncation to nothing, a rename or a removal counted as a rewrite.
 
-**Fix** From level 3 the client flags the first change by which a handle replaces bytes that another had closed. The shard cannot tell, since it sees whole objects and no handles. A writer that patches its own header, and one that appends, count for nothing.
+**Fix** From level 3 the client flags the change with which a handle has replaced every byte that another had closed. The shard cannot tell, since it sees whole objects and no handles.
+A take that skips the bytes that are the same still counts for nothing. At first any replaced byte counted, which [refused first takes](bug-fix-patched-first-take-is-mixed.md).
 
-**Test** frame-history.sh in internal/lab/e2e/mounts.
+**Test** frame-history.sh in internal/lab/e2e/mounts. For the rest, internal/lab/e2e/reproducers/testdata/user-frames-overwritten-in-place-mix-nothing/run, which is marked.
 
-**Cost** A tool that patches only some frames makes the sequence mixed.
+**Cost** By reading, with no snapshot a whole take is mixed if it overwrites some frames wholly and others in part.

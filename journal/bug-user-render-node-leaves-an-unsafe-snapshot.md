@@ -1,6 +1,6 @@
 # On a render node, `--when-complete` leaves an unsafe snapshot under its name
 
-**State** Fixed.
+**State** Open.
 
 **Found by** An independent tester of the check (a model).
 
@@ -8,8 +8,7 @@
 
 **Cause** It relied on deleting the snapshot, which a render node may not.
 
-**Fix** From level 3 the snapshot is taken as `unchecked-TIME`, and declares the name that it is destined for. Any client may confirm that name, and no other. A right to withdraw one's own snapshot would have broken T1. Naming a hidden snapshot would leave nothing behind, but tasks share those, and a recovery may drop them.
+**Fix** None yet. We took the snapshot as `unchecked-TIME`, with the name that it was destined for, and let any client confirm that name. That was undone, since it [failed beside a mirror, and let a render node name another's snapshot](bug-fix-provisional-names.md).
+Another try must bind the confirmation to the taker, and settle what mirrors, holds and rollbacks do meanwhile. A right to withdraw one's own snapshot would break the rule that a render node deletes none. Naming a hidden snapshot would leave nothing behind, but tasks share those, and a recovery may drop them.
 
-**Test** `TestARenderNodeRenamesOnlyAProvisionalSnapshotAndOnlyAsItWasDestined` in internal/lab/hostile, `TestALimitedMountGivesNoKinderVerdict` in internal/lab/e2e, which sees both names in the audit but does not force the race, and `TestAConfirmedNameOutlastsATimelineThatHasMissedIt` in internal/meta/timeline/mend.
-
-**Cost** One more command of the timeline, and line of the audit. Failed ones stay under their provisional names until a supervisor deletes them.
+**Test** internal/lab/e2e/reproducers/testdata/user-render-node-leaves-an-unsafe-snapshot/run, which is marked.

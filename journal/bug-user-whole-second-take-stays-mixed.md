@@ -1,6 +1,6 @@
 # A sequence stays mixed after a whole take
 
-**State** Fixed.
+**State** Open.
 
 **Found by** An independent tester of the check (a model). Its script was lost, so the developer (a model) rebuilt the case from its name and cause.
 
@@ -8,8 +8,8 @@
 
 **Cause** Counts that are unequal stay so, and rewrites were judged apart from removals.
 
-**Fix** From level 3 a file notes when its predecessor was written. The latest writes are one whole take if every predecessor is older than every present frame, and the frames came in order or have equal counts. The same index shows half a take that evens out unequal counts. Frames that come out of order after unequal counts stay mixed: a take with a retry, and half another, makes the same calls.
+**Fix** None yet. The same cause makes half a take safe if it evens out the counts: frames 1-2, 1-4, 3-4.
+We had each file note when its predecessor was written. The latest writes were a whole take if every predecessor was older than every present frame, and half a take if they had been written twice since the oldest frame. That was undone, since it [refused first takes, and copies did not carry it](bug-fix-order-of-predecessors-misjudges-takes.md).
+Not every case can be told: frames 1-4, 3-4, 1-4, 1-2 are also three whole takes, the later two in the order 3, 4, 1, 2.
 
-The first form of the new tests demanded that frames 1-4, 3-4, 1-4, 1-2 be mixed. Those calls are also three whole takes, the later two in the order 3, 4, 1, 2.
-
-**Test** `TestAFinishedShotStaysSafeWhereverTheCheckStarts` in internal/snapshot/frames, and frame-history.sh in internal/lab/e2e/mounts.
+**Test** internal/lab/e2e/reproducers/testdata/user-whole-second-take-stays-mixed/run, which is marked.

@@ -26,8 +26,6 @@ const (
 	remindEvery = 10 * time.Second
 	// temporaryFor is how long a closed file of an unknown format may pass for a temporary one.
 	temporaryFor = 5 * time.Second
-	// maxLeftBehind is how many snapshots a command that may not delete takes in vain, before it fails.
-	maxLeftBehind = 10
 )
 
 // creation is one run of snapshot create.
@@ -40,7 +38,6 @@ type creation struct {
 	review       reviewFlags
 	options      frames.Options // What review comes to.
 	unchecked    uncheckedFiles
-	leftBehind   int // The snapshots that failed their check, and could not be deleted.
 }
 
 // uncheckedFiles is all that kept the latest looks at a tree from calling it safe.
@@ -76,9 +73,8 @@ It then takes a short look at the names, and warns of frames that are missing, e
 still being written. Only 'realmfs snapshot frames' tells whether it is safe to review.
 
 With --when-complete it first waits until the directory is safe to review, which takes
-a frame range. It then checks the snapshot itself, which is called unchecked-TIME until it
-has passed. If a frame was touched in between, it deletes that snapshot if it may, and
-waits again. The exit code is 0 only for a safe snapshot.
+a frame range. It then checks the snapshot itself. If a frame was touched in between,
+it deletes that snapshot and waits again. The exit code is 0 only for a safe snapshot.
 
 It waits for a second take to reach every frame, unless you give --mixed. Until that take
 has written its first frame, the old one is complete: give --since to wait for the new one.`,
@@ -127,7 +123,7 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 	case c.timeout > 0 || c.review.anyGiven():
 		return snapshotReport{}, errors.New("--timeout, --range, --since, --mixed, --ignore and --trust go with --when-complete")
 	}
-	snapshot, err := control.CreateSnapshot(c.dir, c.nameNow(), c.flush)
+	snapshot, err := c.take()
 	if err != nil {
 		return snapshotReport{}, err
 	}
@@ -136,7 +132,9 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 	return report, nil
 }
 
-func (c *creation) nameNow() string { return *cmp.Or(c.name, new(client.TimeName(time.Now()))) }
+func (c *creation) take() (client.Snapshot, error) {
+	return control.CreateSnapshot(c.dir, *cmp.Or(c.name, new(client.TimeName(time.Now()))), c.flush)
+}
 
 func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err error) {
 	if c.options, err = c.review.options(c.dir); err != nil {
@@ -155,7 +153,7 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 		report, err := c.lookUntil(ctx)
 		if err == nil && report.Ready {
 			var snapshot client.Snapshot
-			snapshot, report, err = c.takeIfSafe(cmd)
+			snapshot, report, err = c.takeIfSafe()
 			if err != nil || report.Ready {
 				return snapshot, err
 			}
@@ -245,28 +243,20 @@ func (c *creation) checkName() error {
 	return nil
 }
 
-// takeIfSafe takes a snapshot, and gives it its name only if it is safe to review. The timeout
+// takeIfSafe takes a snapshot, and keeps it only if it is safe to review. The timeout
 // does not stop it, since that would leave an unchecked snapshot.
-func (c *creation) takeIfSafe(cmd *cobra.Command) (client.Snapshot, *frames.Report, error) {
-	name := c.nameNow()
-	snapshot, err := control.CreateProvisional(c.dir, name, c.flush)
+func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
+	snapshot, err := c.take()
 	if err != nil {
 		return snapshot, nil, err
 	}
 	report, err := control.Survey(c.dir, snapshot, c.options)
 	if err == nil && report.Ready {
-		var named client.Snapshot
-		if named, err = control.ConfirmName(c.dir, name, snapshot); err == nil {
-			return named, report, nil
-		}
+		return snapshot, report, nil
 	}
 	if err := control.DeleteSnapshot(c.dir, snapshot); err != nil && !errors.Is(err, syscall.ENOENT) {
-		left := fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
+		return snapshot, nil, fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
 			snapshot.Name, explainSnapshotError(err).Error())
-		if c.leftBehind++; snapshot.Name == name || c.leftBehind == maxLeftBehind {
-			return snapshot, nil, left
-		}
-		cmd.PrintErrln("Warning:", left)
 	}
 	return snapshot, report, err
 }

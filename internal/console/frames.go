@@ -97,15 +97,6 @@ func (t snapshotTree) Earlier(dir string, ino, parent uint64) (earlier []frames.
 	return earlier, nil
 }
 
-func (t snapshotTree) Parent() (frames.Tree, string, error) {
-	place, err := t.snapshot.PlaceOf(t.ctx, t.snapshot.dir)
-	if place.Name == "" || err != nil {
-		return nil, "", err
-	}
-	t.snapshot.dir = place.Dir
-	return newSnapshotTree(t.ctx, t.snapshot), place.Name, nil
-}
-
 func (t snapshotTree) KeptRange() (string, error) {
 	value, err := t.snapshot.KeptXattr(t.ctx, t.snapshot.dir, t.snapshot.Snapshot, frames.RangeAttribute)
 	return string(value), err

@@ -121,11 +121,5 @@ func TestAFrameIsReadWithoutAListingOfItsDirectory(t *testing.T) {
 		must(t, err)
 		unlisted := newSnapshotTree(ctx, subject{link: l, Snapshot: earlier, dir: client.Root})
 		must(t, errors.Join(unlisted.Read("shot/0001/beauty.png", func(frames.File) error { return nil }), unlisted.Probe("shot/0002/beauty.png", 0)))
-
-		must(t, errors.Join(l.FS().Rename(ctx, "shot", "trash", 0), l.FS().Mkdir(ctx, "shot", 0o755)))
-		must(t, errors.Join(l.FS().WriteFile(ctx, "shot/fog.1.png", frame.Bytes()), l.FS().WriteFile(ctx, "shot/fog.2.png", frame.Bytes())))
-		if got := verdict("shot", "anew"); got != frames.Unfinished {
-			t.Errorf("a shot that was made again without its pass is %s", got)
-		}
 	})
 }

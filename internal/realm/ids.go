@@ -118,8 +118,5 @@ const (
 	FrameIgnoreXattr = "user.realmfs.frames.ignore"
 )
 
-// ProvisionalPrefix begins the name of a snapshot that has yet to pass a check.
-const ProvisionalPrefix = "unchecked-"
-
 // MarkerPrefix starts the name of the snapshot that a transfer takes of its destination as it begins. Its origin is even, unlike a copy's.
 const MarkerPrefix = ".receiving-"

@@ -12,7 +12,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 func renderFrames(t *testing.T, pass string, last int) {
@@ -31,7 +30,7 @@ func TestALimitedMountGivesNoKinderVerdict(t *testing.T) {
 	await := func(dir, name string, flags ...string) {
 		succeeds(t, append([]string{"snapshot", "create", dir, name, "--when-complete", "--timeout", "1m"}, flags...)...)
 	}
-	for _, pass := range []string{"/vendor/own/beauty", "/vendor/own/depth", "/house/given/beauty", "/house/given/depth"} {
+	for _, pass := range []string{"/vendor/own/beauty", "/vendor/own/depth", "/house/given/beauty", "/house/given/depth", "/house/given/more/left/fog"} {
 		renderFrames(t, show+pass, 2)
 	}
 	succeeds(t, "snapshot", "range", show, "1-2")
@@ -41,9 +40,6 @@ func TestALimitedMountGivesNoKinderVerdict(t *testing.T) {
 	awaitText(t, "/proc/self/mounts", limited)
 	vendor := limited + "/show/vendor"
 	await(vendor+"/own", "by-the-range-above")
-	if audit := succeeds(t, "audit", "--dir", cluster.Dir); !strings.Contains(audit, realm.ProvisionalPrefix) || !strings.Contains(audit, "by-the-range-above") {
-		t.Errorf("the snapshots were not checked under provisional names:\n%s", audit)
-	}
 
 	check(t, os.Rename(show+"/house/given", show+"/vendor/given"))
 	labtest.Shell(t, vendor, "rm */depth.*; mkdir .snap/lost {own,given}/.snap/here")

@@ -217,30 +217,3 @@ func TestTheRecordSaysWhoDidWhat(t *testing.T) {
 		}
 	})
 }
-
-func TestARenderNodeRenamesOnlyAProvisionalSnapshotAndOnlyAsItWasDestined(t *testing.T) {
-	inStudio(t, func(s *studio) {
-		c, dir := s.honest("render", s.holder(credential.Render)), s.ref(shot)
-		confirm := func(name string, taken client.Snapshot) error {
-			return second(c.CreateSnapshot(s.ctx, dir, name, client.SnapshotOptions{Confirms: taken}))
-		}
-		take := func(name string, provisional bool) client.Snapshot {
-			taken, err := c.CreateSnapshot(s.ctx, dir, name, client.SnapshotOptions{Provisional: provisional})
-			s.ok(err)
-			return taken
-		}
-		plain, failed, passed := take("plain", false), take("review", true), take("review", true)
-		s.refused("finding it early", second(c.FindSnapshot(s.ctx, dir, "review")), syscall.ENOENT)
-		s.refused("renaming a plain one", confirm("review", plain), syscall.EPERM)
-		s.refused("another name", confirm("other", passed), syscall.EPERM)
-		s.ok(confirm("review", passed))
-		s.refused("a second one", confirm("review", failed), syscall.EEXIST)
-		s.refused("the old name", second(c.FindSnapshot(s.ctx, dir, passed.Name)), syscall.ENOENT)
-		if found, err := c.FindSnapshot(s.ctx, dir, "review"); err != nil || found.Sequence != passed.Sequence {
-			t.Errorf("the name stands for %+v, %v", found, err)
-		}
-		a := s.render()
-		lasting := &pb.Snapshot{Dir: s.ino(shot), Name: []byte("final"), Destined: []byte("gone")}
-		s.refused("a name that seems lasting", second(askTimeline(a, wire.CreateSnapshot, &pb.CreateSnapshotRequest{Ticket: a.ticket(), Snapshot: lasting})), syscall.EINVAL)
-	})
-}

@@ -480,7 +480,7 @@ func (p *snapshotsPage) fill(s scope) error {
 		}
 		judged, request.After = judged+1, snapshot.Sequence
 		at := realm.Position(snapshot.Sequence)
-		if snapshot.Hidden != nil || request.BesidesIn != 0 && snapshot.Dir != request.Dir && uint64(s.Parent(dir, at)) == request.BesidesIn {
+		if snapshot.Hidden != nil {
 			continue
 		}
 		if !s.hasDir(dir, at) {
@@ -488,6 +488,8 @@ func (p *snapshotsPage) fill(s scope) error {
 				continue
 			}
 			snapshot = &pb.Snapshot{Sequence: snapshot.Sequence}
+		} else if request.BesidesIn != 0 && snapshot.Dir != request.Dir && uint64(s.Parent(dir, at)) == request.BesidesIn {
+			continue // Only here, or a caller could tell where a directory lay outside its subtrees.
 		}
 		if reply.More = p.size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {
 			break

@@ -17,9 +17,6 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 	if u.level() < level.Two || replaced.GetMode()&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
-	if file.PreviousIndex = replaced.PreviousIndex; replaced.Size > 0 && u.level() >= level.Three {
-		file.PreviousIndex = replaced.WrittenIndex
-	}
 	file.WrittenIndex = u.totals.Index
 	file.Removals, file.RemovedIndex = replaced.Removals, replaced.RemovedIndex
 	switch {
@@ -95,7 +92,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
 			file.Removals, file.RemovedIndex = vacancy.Removals, vacancy.Index
 			if file.Rewrites == 0 {
-				file.ReplacedSize, file.PreviousIndex = vacancy.Size, vacancy.WrittenIndex
+				file.ReplacedSize = vacancy.Size
 			}
 		}
 	}
@@ -105,7 +102,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
-		if file.WrittenIndex, file.RemovedIndex, file.PreviousIndex = u.totals.Index, 0, 0; history.Unordered {
+		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
 			file.WrittenIndex = 0
 		}
 	}

@@ -45,9 +45,7 @@ func (u update) unlistReservation(snapshot *pb.Snapshot) {
 // createAsked takes a client's snapshot. One that it replaces goes afterwards, so nobody gets in between.
 func (u update) createAsked(request *pb.CreateSnapshotRequest) *pb.SnapshotOutcome {
 	snapshot := request.Snapshot
-	if request.Confirms != nil {
-		return u.confirmName(request.Confirms, snapshot.Name)
-	} else if !snapshot.Reserves && request.Replaces == 0 || u.outside(snapshot.Dir) {
+	if !snapshot.Reserves && request.Replaces == 0 || u.outside(snapshot.Dir) {
 		return u.createSnapshot(snapshot)
 	}
 	replaced := kv.Get[pb.Snapshot](u.state, reservationKeys.Uint(request.Replaces))

@@ -155,15 +155,11 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
 	}
-	if err := l.checkProvisional(wire.Caller(ctx), request); err != nil {
-		return nil, err
-	}
 	if (request.Snapshot.Reserves || request.Replaces != 0) && l.mayReserve() {
 		return l.createReserved(ctx, request)
 	}
 	request.Replaces = 0
-	snapshot := asked(request.Snapshot)
-	snapshot.Destined, request.Snapshot = request.Snapshot.Destined, snapshot
+	request.Snapshot = asked(request.Snapshot)
 	if err := l.flush(ctx, request.Ticket, request.Snapshot.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -119,7 +118,7 @@ func (t *snapshotTerms) sweep() {
 // deletedBy returns the snapshots that a command may delete. Those that a recovery deletes are
 // left out, since a recovery empties every client's cache.
 func deletedBy(command *pb.TimelineCommand) (names []snapshotName) {
-	if request := cmp.Or(command.GetDelete(), command.GetCreate().GetConfirms()); request != nil {
+	if request := command.GetDelete(); request != nil {
 		names = append(names, snapshotName{request.Dir, string(request.Name)})
 	}
 	for _, name := range command.GetChore().GetExpire() {

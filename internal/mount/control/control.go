@@ -92,7 +92,6 @@ type message struct {
 	// of them, which come first, are predecessors.
 	Predecessors int
 	Counters     *client.Counters
-	Provisional  bool `json:",omitzero"`
 
 	// For the Desk.
 	Token     uint64
@@ -180,7 +179,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	}
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
-		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin, Provisional: in.Provisional, Confirms: in.Snapshot.unpack()})
+		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
 	case opReceive:
 		out.Snapshot.Snapshot, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
 	case opStopReceiving:
@@ -265,24 +264,7 @@ func serveList(in message, out *message, dir Directory) error {
 // CreateSnapshot takes a snapshot of a directory. If flush is not 0, reachable
 // writers first get that long to commit what they have not confirmed.
 func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, error) {
-	return create(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush})
-}
-
-// CreateProvisional is CreateSnapshot with client.SnapshotOptions.Provisional.
-func CreateProvisional(dir, name string, flush time.Duration) (client.Snapshot, error) {
-	return create(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush, Provisional: true})
-}
-
-// ConfirmName gives a result of CreateProvisional its name, unless it has that.
-func ConfirmName(dir, name string, s client.Snapshot) (client.Snapshot, error) {
-	if s.Name == name {
-		return s, nil
-	}
-	return create(dir, message{dir: s.Dir, Operation: opCreate, Name: []byte(name), Snapshot: snapshot{s, []byte(s.Name)}})
-}
-
-func create(dir string, in message) (client.Snapshot, error) {
-	out, err := call(dir, in)
+	out, err := call(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush})
 	if err != nil {
 		return client.Snapshot{}, err
 	}

@@ -1,10 +1,8 @@
 package control
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -129,23 +127,6 @@ func (t mountedTree) Earlier(dir string, ino, parent uint64) (earlier []frames.S
 		return earlier, frames.ErrMoved
 	}
 	return earlier, err
-}
-
-func (t mountedTree) Parent() (frames.Tree, string, error) {
-	start, err := os.Readlink(fmt.Sprint("/proc/self/fd/", t.live))
-	if err != nil {
-		return nil, "", err
-	}
-	var here, above unix.Stat_t
-	err = cmp.Or(unix.Fstatat(t.live, t.dir, &here, 0), unix.Fstatat(t.live, t.dir+"/..", &above, 0), unix.Faccessat(t.live, t.dir+"/..", unix.R_OK|unix.X_OK, 0))
-	if errors.Is(err, syscall.EACCES) {
-		return nil, "", nil
-	} else if err != nil || above.Dev != here.Dev || above.Ino == here.Ino {
-		return nil, "", err
-	}
-	name := filepath.Base(filepath.Join(start, t.dir))
-	t.dir += "/.."
-	return t, name, nil
 }
 
 func (t mountedTree) isLiveAt(dir string, ino uint64) bool {

@@ -8,11 +8,10 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 // A directory has two pasts: that of its path, which a check from further up sees, and that of its
-// inode, which a check that starts at it sees. A survey heeds both, so that it does not matter where it starts.
+// inode, which a check that starts at it sees. A survey heeds both, but for its top directory only the second.
 
 // errWithheld says why a snapshot that is client.Snapshot.Withheld leaves a directory unchecked.
 var errWithheld = errors.New("an earlier snapshot has it outside this credential's subtrees, so a second take or a lost pass may not show")
@@ -34,6 +33,7 @@ func (s *survey) findHolders(d *directory) error {
 	}
 	for _, snapshot := range snapshots {
 		switch {
+		case snapshot.Withheld && s.isWithheldAbove(d.path, snapshot.Sequence): // That directory answers for it.
 		case snapshot.Withheld:
 			d.holders = append(d.holders, holder{snapshot, errWithheld})
 		case err == nil && (d.path == "." || snapshot.Dir == d.ino): // No other path of the survey leads to it there.
@@ -45,36 +45,13 @@ func (s *survey) findHolders(d *directory) error {
 	return nil
 }
 
-// findFormerTops adds the snapshots in which another directory had the top's path.
-func (s *survey) findFormerTops() error {
-	tried := map[uint64]bool{}
-	for tree, top := s.tree, "."; ; {
-		parent, name, err := tree.Parent()
-		if parent == nil || err != nil {
-			return err
-		}
-		tree, top = parent, path.Join(name, top)
-		snapshots, err := tree.Earlier(".", 0, 0)
-		if err != nil {
-			return fmt.Errorf("the directory above %q: %w", top, err)
-		}
-		for _, snapshot := range snapshots {
-			if snapshot.Withheld || tried[snapshot.Sequence] || s.snapshots[snapshot.Sequence].Tree != nil {
-				continue
-			} else if err := s.GoOn(s.report.Names); err != nil {
-				return err
-			}
-			tried[snapshot.Sequence] = true
-			if _, err := snapshot.List(top, ""); err == nil {
-				snapshot.Tree = subtree{snapshot.Tree, top}
-				s.graft(s.dirs["."], snapshot)
-			} else if !errors.Is(err, syscall.ENOTDIR) {
-				if err := s.excuse(snapshot, ".", err); err != nil {
-					return err
-				}
-			}
+func (s *survey) isWithheldAbove(dir string, sequence uint64) bool {
+	for dir != "." {
+		if dir = path.Dir(dir); slices.ContainsFunc(s.dirs[dir].holders, func(h holder) bool { return h.Withheld && h.Sequence == sequence }) {
+			return true
 		}
 	}
+	return false
 }
 
 // tracePast gives every directory its history, and finds those that have gone. It takes the present ones, by depth.
@@ -83,9 +60,6 @@ func (s *survey) tracePast(dirs []*directory) error {
 		if err := s.findHolders(d); err != nil {
 			return err
 		}
-	}
-	if err := s.findFormerTops(); err != nil {
-		return err
 	}
 	for {
 		for _, d := range dirs {
@@ -227,23 +201,3 @@ func (g grafted) Attribute(dir, name string) (string, error) {
 	tree, dir := g.find(dir)
 	return tree.Attribute(dir, name)
 }
-
-// subtree is a part of an earlier snapshot, for the same uses as grafted.
-type subtree struct {
-	Tree
-	top string
-}
-
-func (t subtree) List(dir, after string) (Page, error) {
-	return t.Tree.List(path.Join(t.top, dir), after)
-}
-
-func (t subtree) Read(p string, use func(File) error) error {
-	return t.Tree.Read(path.Join(t.top, p), use)
-}
-
-func (t subtree) Attribute(dir, name string) (string, error) {
-	return t.Tree.Attribute(path.Join(t.top, dir), name)
-}
-
-func (t subtree) KeptRange() (string, error) { return keptAt(t.Tree, t.top) }

@@ -198,17 +198,6 @@ var spoilings = map[string]func(s *shot){
 		s.subtree = shotDir
 		s.renderAgain(s.someFrames())
 	},
-	"a pass is lost when the shot is removed and made again": func(s *shot) {
-		s.render(s.home(s.passes[0])+"/extra.%04d.exr", s.first, s.last)
-		s.snapshot("show")
-		s.remove(shotDir)
-		s.setRange()
-		s.write(shotDir+"/notes.txt", narrow)
-		s.vacancies = nil
-		for _, p := range s.passes {
-			s.render(p, s.first, s.last)
-		}
-	},
 	"a pass is lost when another directory takes the place of its own": func(s *shot) {
 		s.render(shotDir+"/new/fog.%04d.exr", s.first, s.last)
 		s.render("other/new/rim.%04d.exr", s.first, s.last)
@@ -218,15 +207,7 @@ var spoilings = map[string]func(s *shot){
 		s.passes[0] = shotDir + "/%d" // The newcomer itself has lost nothing.
 	},
 	"half a second take of a pass that was moved in": func(s *shot) { s.arrive(); s.renderAgain(s.someFrames()) },
-	"half a third take, after one and a half": func(s *shot) {
-		s.vacancies = map[string]inode{}
-		s.newPass()
-		s.render(s.passes[0], s.first, s.last)
-		s.renderAgain(s.someFrames())
-		s.renderAgain(s.first, s.last)
-		s.renderAgain(s.first+1+s.IntN(s.last-s.first), s.last) // With the first frames, the same calls could be two whole takes.
-	},
-	"half a second take": func(s *shot) { s.renderAgain(s.someFrames()) },
+	"half a second take":                             func(s *shot) { s.renderAgain(s.someFrames()) },
 	"half a second take, of a longer range": func(s *shot) {
 		s.renderAgain(s.first+1+s.IntN(s.last-s.first), s.last+2)
 		for _, other := range s.passes[1:] {
@@ -280,22 +261,6 @@ var changes = map[string]func(s *shot){
 		s.render(s.passes[0], s.first+1, s.first+1)
 	},
 	"a pass that is moved in, and a whole second take": func(s *shot) { s.arrive(); s.render(s.passes[0], s.first, s.last) },
-	"half a second take and a whole one, with no snapshot": func(s *shot) {
-		s.vacancies = map[string]inode{}
-		s.newPass()
-		s.render(s.passes[0], s.first, s.last)
-		s.renderAgain(s.someFrames())
-		s.renderAgain(s.first, s.last)
-	},
-	"a whole second take that removes some frames first, with no snapshot": func(s *shot) {
-		s.vacancies = map[string]inode{}
-		s.newPass()
-		s.render(s.passes[0], s.first, s.last)
-		for _, i := range s.Perm(s.last - s.first + 1) {
-			s.removes = s.IntN(2) == 0
-			s.renderAgain(s.first+i, s.first+i)
-		}
-	},
 	"a renamed pass": func(s *shot) {
 		s.renamePass()
 		s.passes[0] = shotDir + "/%d"

@@ -9,9 +9,6 @@ import (
 
 // mixtureByCounts goes by the rewrites, and then also by the removals.
 func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
-	if t.isOneRound() || slices.ContainsFunc(earlier, t.followsInRounds) {
-		return Ranges{}, nil
-	}
 	rewritten, err := s.rewrittenLast(t, earlier)
 	if len(rewritten) > 0 || err != nil || !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 }) {
 		return rewritten, err
@@ -28,38 +25,10 @@ func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
 	return s.rewrittenLast(t.counting(func(i int, _ *member) uint32 { return removals[i] }), counted)
 }
 
-// isOneRound reports whether the latest writes have replaced every frame once, by whatever means, and are a whole take.
-// They might be the end of one take and the start of the next. So all frames must have as many predecessors, or
-// have been written from the first to the last. Unequal counts then come from retries and half takes before.
-func (t take) isOneRound() bool {
-	oldest := slices.MinFunc(t.frames, byAge)
-	if slices.ContainsFunc(t.frames, func(m *member) bool {
-		return m.Removals.PreviousIndex == 0 || m.Removals.PreviousIndex >= oldest.WrittenIndex || realm.Ino(m.Ino).Shard() != realm.Ino(oldest.Ino).Shard()
-	}) {
-		return false
-	}
-	return slices.IsSortedFunc(t.frames, byWriting) || !slices.ContainsFunc(t.frames, func(m *member) bool { return m.predecessors() != oldest.predecessors() })
-}
-
-// followsInRounds reports whether an earlier take had all the frames, and each has been replaced equally often since.
-func (t take) followsInRounds(earlier take) bool {
-	since := func(m *member) int {
-		if was := earlier.frame(m.number); was != nil && was.seemsFinished() && !was.sameContents(m.Stat) {
-			return int(m.predecessors()) - int(was.predecessors())
-		}
-		return 0
-	}
-	rounds := since(t.frames[0])
-	return rounds > 0 && !slices.ContainsFunc(t.frames, func(m *member) bool { return since(m) != rounds })
-}
-
-// predecessors counts the contents that a name has had before.
-func (e Entry) predecessors() uint32 { return e.Rewrites + e.Removals.Count }
-
 // TellingRemovals returns how many removals count for each frame of a sequence. One does not if a frame with the fewest
 // predecessors was written after it, since the take was not complete then: test frames were cleared out, or a task's output.
 func TellingRemovals(frames []Entry) []uint32 {
-	total := Entry.predecessors
+	total := func(e Entry) uint32 { return e.Rewrites + e.Removals.Count }
 	last := slices.MinFunc(frames, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(total(a), total(b)), cmp.Compare(b.WrittenIndex, a.WrittenIndex))
 	})
@@ -100,24 +69,10 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 	// If all the frames were removed, that was a whole take, and only the counts tell of a later one.
 	inPart := slices.ContainsFunc(t.frames, func(m *member) bool { return m.Rewrites == 0 && !removed(m) })
 	replaced := func(m *member) bool { return m.Rewrites > fewest || inPart && removed(m) }
+	kept := slices.DeleteFunc(slices.Clone(t.frames), replaced)
 	if slices.ContainsFunc(earlier, t.followsInFull) {
 		return Ranges{}, nil
-	} else if late, err := s.replacedLate(t, earlier, replaced); len(late) > 0 || err != nil {
-		return late, err
 	}
-	// Half a take can even out counts that were unequal. But its frames have been written twice since the oldest was.
-	twice := func(m *member) bool {
-		return oldest.WrittenIndex != 0 && m.Removals.PreviousIndex > oldest.WrittenIndex && realm.Ino(m.Ino).Shard() == realm.Ino(oldest.Ino).Shard()
-	}
-	completed := slices.MaxFunc(slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return m != oldest && twice(m) }), byAge)
-	return s.replacedLate(t, earlier, func(m *member) bool {
-		return m != oldest && m.Rewrites > 0 && twice(m) && !m.removedBefore(completed.Entry)
-	})
-}
-
-// replacedLate returns the frames that were replaced after all the others had been written, unless that mended them.
-func (s *survey) replacedLate(t take, earlier []take, replaced func(*member) bool) (Ranges, error) {
-	kept := slices.DeleteFunc(slices.Clone(t.frames), replaced)
 	completed := slices.MaxFunc(kept, byAge)
 	late := slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return byWriting(m, completed) < 0 || !replaced(m) })
 	usual := sizesOf(kept)

@@ -80,9 +80,6 @@ func (s *studio) write(p string, data []byte) {
 	s.edit(p, func(n *inode) {
 		if n.Size > 0 {
 			n.Rewrites, n.ReplacedSize = n.Rewrites+1, n.Size
-			if s.vacancies != nil {
-				n.removals.PreviousIndex = n.WrittenIndex
-			}
 		}
 		n.Generation++
 		n.data, n.Size, n.Mtime, n.WrittenIndex = data, uint64(len(data)), s.clock, uint64(s.clock)
@@ -98,7 +95,7 @@ func (s *studio) symlink(p, target string) {
 func (s *studio) remove(p string) {
 	if n := s.names[p]; s.vacancies != nil {
 		s.clock++
-		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock), PreviousIndex: n.WrittenIndex}
+		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock)}
 		s.vacancies[p] = n
 	}
 	maps.DeleteFunc(s.names, func(other string, _ inode) bool { return isUnder(other, p) })
@@ -241,11 +238,4 @@ func (v view) Earlier(dir string, _, parent uint64) (all []Snapshot, _ error) {
 		}
 	}
 	return all, nil
-}
-
-func (v view) Parent() (Tree, string, error) {
-	if v.top == "." {
-		return nil, "", nil
-	}
-	return v.from(path.Dir(v.top)), path.Base(v.top), nil
 }

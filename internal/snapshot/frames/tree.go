@@ -31,9 +31,6 @@ type Tree interface {
 	// directory those are all that hold it. For another, which has that inode and that parent, they lack
 	// the ancestors' snapshots in which it had the same parent. Some may be Withheld.
 	Earlier(dir string, ino, parent uint64) ([]Snapshot, error)
-	// Parent returns the tree that starts one directory further up, or nil if there is no way to that, and the top's name
-	// there. A survey asks it only for its Parent, and for the Earlier of its top.
-	Parent() (_ Tree, name string, _ error)
 }
 
 // ErrMoved, from Tree.Earlier, means that the snapshots that come with it cannot be read, since the directory has left its path.

@@ -85,8 +85,6 @@ func (f fakeTree) Target(p string) (string, error) { return f[p+"@"], nil }
 
 func (f fakeTree) Earlier(string, uint64, uint64) ([]Snapshot, error) { return nil, nil }
 
-func (f fakeTree) Parent() (Tree, string, error) { return nil, "", nil }
-
 func (f fakeTree) Probe(string, uint64) error { return nil }
 
 func (f fakeTree) KeptRange() (string, error) { return f.Attribute(".", RangeAttribute) }

@@ -314,7 +314,7 @@ type Event_Recovered struct {
 }
 
 type Event_Held struct {
-	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released, or its name was confirmed.
+	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
 }
 
 type Event_Level struct {

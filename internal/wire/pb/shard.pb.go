@@ -2676,7 +2676,7 @@ type FileChange struct {
 	Drop    *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
 	GapEnd  uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
 	// These two need level 3.
-	Rewrites       bool `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // It begins to replace, in place, what an earlier writer has closed.
+	Rewrites       bool `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
 	KeepsAbandoned bool `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -814,9 +814,7 @@ type CreateSnapshotRequest struct {
 	Snapshot         *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                          // Without its sequence.
 	FlushNanoseconds int64                  `protobuf:"varint,3,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // First let reachable writers flush, for at most this long.
 	// The sequence of a snapshot that reserves the directory. That goes in the same step, and ENOENT says that it has gone before.
-	Replaces uint64 `protobuf:"varint,630,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// From level 3 on: no snapshot is taken. This one gets the name, if it is destined for that.
-	Confirms      *DeleteSnapshotRequest `protobuf:"bytes,760,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	Replaces      uint64 `protobuf:"varint,630,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,13 +875,6 @@ func (x *CreateSnapshotRequest) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
-}
-
-func (x *CreateSnapshotRequest) GetConfirms() *DeleteSnapshotRequest {
-	if x != nil {
-		return x.Confirms
-	}
-	return nil
 }
 
 type DeleteSnapshotRequest struct {
@@ -2624,13 +2615,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x17\n" +
 	"\x04user\x18\x05 \x01(\rH\x00R\x04user\x88\x01\x01B\a\n" +
-	"\x05_user\"\xf6\x01\n" +
+	"\x05_user\"\xc1\x01\n" +
 	"\x15CreateSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12+\n" +
 	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\x12\x1b\n" +
-	"\breplaces\x18\xf6\x04 \x01(\x04R\breplaces\x12;\n" +
-	"\bconfirms\x18\xf8\x05 \x01(\v2\x1e.realmfs.DeleteSnapshotRequestR\bconfirms\"\xa6\x01\n" +
+	"\breplaces\x18\xf6\x04 \x01(\x04R\breplacesJ\x06\b\xf8\x05\x10\xf9\x05\"\xa6\x01\n" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2841,41 +2831,40 @@ var file_timeline_proto_depIdxs = []int32{
 	30, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	10, // 5: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
 	36, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	12, // 7: realmfs.CreateSnapshotRequest.confirms:type_name -> realmfs.DeleteSnapshotRequest
-	10, // 8: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	36, // 9: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	36, // 10: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	37, // 11: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	34, // 12: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	35, // 13: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	38, // 14: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	37, // 15: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	39, // 16: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	40, // 17: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	37, // 18: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	34, // 19: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	35, // 20: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	38, // 21: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	37, // 22: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	39, // 23: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	37, // 24: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	34, // 25: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	41, // 26: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	31, // 27: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	42, // 28: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
-	38, // 29: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	31, // 30: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	39, // 31: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	32, // 32: realmfs.MetaReport.program:type_name -> realmfs.Program
-	35, // 33: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	43, // 34: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 35: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	44, // 36: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	10, // 7: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	36, // 8: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	36, // 9: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	37, // 10: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	34, // 11: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	35, // 12: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	38, // 13: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	37, // 14: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	39, // 15: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	40, // 16: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	37, // 17: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	34, // 18: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	35, // 19: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	38, // 20: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	37, // 21: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	39, // 22: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	37, // 23: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	34, // 24: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	41, // 25: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	31, // 26: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	42, // 27: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	38, // 28: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 29: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	39, // 30: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 31: realmfs.MetaReport.program:type_name -> realmfs.Program
+	35, // 32: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	43, // 33: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 34: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	44, // 35: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

@@ -601,8 +601,6 @@ type Inode struct {
 	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
 	Removals     uint32 `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
 	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
-	// From level 3 on: the written_index of the contents that were last replaced or removed under its name, or 0.
-	PreviousIndex uint64 `protobuf:"varint,760,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
 	// From level 3 on: the inode whose advisory locks it shares, since a rollback has put it in that one's place. Or 0.
@@ -859,13 +857,6 @@ func (x *Inode) GetRemovedIndex() uint64 {
 	return 0
 }
 
-func (x *Inode) GetPreviousIndex() uint64 {
-	if x != nil {
-		return x.PreviousIndex
-	}
-	return 0
-}
-
 func (x *Inode) GetGapEnd() uint64 {
 	if x != nil {
 		return x.GapEnd
@@ -1070,8 +1061,7 @@ type Snapshot struct {
 	RolledBack   uint64 `protobuf:"varint,480,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	RolledBackTo uint64 `protobuf:"varint,481,opt,name=rolled_back_to,json=rolledBackTo,proto3" json:"rolled_back_to,omitempty"`
 	// From level 3 on: while it exists, only calls that name its sequence may change its directory's live tree (R21).
-	Reserves      bool   `protobuf:"varint,630,opt,name=reserves,proto3" json:"reserves,omitempty"`
-	Destined      []byte `protobuf:"bytes,760,opt,name=destined,proto3" json:"destined,omitempty"` // From level 3 on: its name is provisional, and any client may confirm this one.
+	Reserves      bool `protobuf:"varint,630,opt,name=reserves,proto3" json:"reserves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,13 +1213,6 @@ func (x *Snapshot) GetReserves() bool {
 		return x.Reserves
 	}
 	return false
-}
-
-func (x *Snapshot) GetDestined() []byte {
-	if x != nil {
-		return x.Destined
-	}
-	return nil
 }
 
 type Hidden struct {
@@ -3111,7 +3094,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xfd\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdd\t\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3147,8 +3130,7 @@ const file_types_proto_rawDesc = "" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
-	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12&\n" +
-	"\x0eprevious_index\x18\xf8\x05 \x01(\x04R\rpreviousIndex\x12\x18\n" +
+	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
 	"\tlocked_as\x18\xe2\x04 \x01(\x04R\blockedAs\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +
@@ -3169,14 +3151,14 @@ const file_types_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x11\n" +
 	"\x03end\x18\x98\x02 \x01(\x04R\x03endB\x10\n" +
-	"\x0e_unnamed_since\"A\n" +
+	"\x0e_unnamed_sinceJ\x06\b\xf8\x05\x10\xf9\x05\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xa4\x04\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x8f\x04\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -3196,8 +3178,7 @@ const file_types_proto_rawDesc = "" +
 	"\vrolled_back\x18\xe0\x03 \x01(\x04R\n" +
 	"rolledBack\x12%\n" +
 	"\x0erolled_back_to\x18\xe1\x03 \x01(\x04R\frolledBackTo\x12\x1b\n" +
-	"\breserves\x18\xf6\x04 \x01(\bR\breserves\x12\x1b\n" +
-	"\bdestined\x18\xf8\x05 \x01(\fR\bdestined\"X\n" +
+	"\breserves\x18\xf6\x04 \x01(\bR\breservesJ\x06\b\xf8\x05\x10\xf9\x05\"X\n" +
 	"\x06Hidden\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +

@@ -24,6 +24,10 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
+	"fix-emptied-pass-is-forgotten",
+	"fix-stamped-headers-hide-half-a-take",
+	"user-frames-overwritten-in-place-mix-nothing",
+	"user-whole-second-take-stays-mixed",
 }
 
 func TestReproducers(t *testing.T) {

@@ -59,8 +59,6 @@ func (j *Job) judge(known *pb.Snapshot, copies []*pb.Snapshot, held holdings) *p
 	}
 	// An original description lists all the shards that had a part.
 	original := slices.IndexFunc(copies, func(other *pb.Snapshot) bool { return other.RemainsSince == 0 })
-	// Some may have missed that its name was confirmed.
-	original = max(original, slices.IndexFunc(copies, func(other *pb.Snapshot) bool { return other.RemainsSince == 0 && len(other.Destined) == 0 }))
 	snapshot := withHolds(copies[max(original, 0)], copies)
 	keepers := j.keepers(snapshot, held)
 	// The last release listed all shards in the remains of a rescue, so those never count as whole again.

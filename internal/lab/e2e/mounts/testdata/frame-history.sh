@@ -84,7 +84,7 @@ render ../fix/beauty 1 1
 realmfs sync ../fix render
 judged . mixed
 
-# A take that overwrites frames in place, and a whole one after it.
+# A take that overwrites frames in place.
 mkdir -p "$A/in-place" "$T/take"
 cd "$A/in-place"
 realmfs snapshot range . 1-4
@@ -94,7 +94,7 @@ overwrite 1 2 3 4
 judged . safe
 overwrite 3 4
 judged . mixed
-overwrite 1 2 3 4
+overwrite 1 2
 judged . safe
 overwrite 1
 judged . mixed
@@ -113,16 +113,35 @@ rm sq2/shot/depth.*
 mkdir sq2/.snap/lost
 fails 'shot/depth.#.png: has been emptied since snapshot "_whole_' realmfs snapshot frames sq2 lost
 
-# The checked directory itself is removed and made again.
-mkdir -p again/shot/render
-realmfs snapshot range again 1-2
-render again/shot/render/beauty 1 2
-render again/shot/render/depth 1 2
-await again whole
-rm -r again/shot
-mkdir -p again/shot/render
-render again/shot/render/beauty 1 2
-mkdir again/shot/render/.snap/lost
-fails 'depth.#.png: has been emptied since snapshot "whole"' realmfs snapshot frames again/shot/render lost
-render again/shot/render/depth 1 2
-await again/shot/render mended
+# A new shot gets the name of one that lives on under another.
+mkdir -p sq3/sh10
+realmfs snapshot range sq3 1-2
+render sq3/sh10/beauty 1 2
+render sq3/sh10/fog 1 2
+await sq3 whole
+mv sq3/sh10 sq3/sh15
+mkdir sq3/sh10
+render sq3/sh10/beauty 1 2
+judged sq3/sh10 safe
+
+# First takes whose tasks save twice, or reopen their frames to patch them.
+mkdir twice
+realmfs snapshot range twice 1-3
+for n in 1 2 3; do
+  render twice/saved $n $n
+  render twice/saved $n $n
+  render twice/patched $n $n
+  printf '\x89PNG' 1<>twice/patched.$n.png
+done
+printf '\x89PNG' 1<>twice/patched.3.png
+judged twice safe
+
+# After a retry, a copy has the verdict of its original.
+mkdir retried
+realmfs snapshot range retried 1-4
+for n in 1 2 1 2 3 4 3 4; do render retried/beauty $n $n; done
+await retried look --mixed
+realmfs sync retried retried-copy
+await retried-copy look --mixed
+verdict() { realmfs snapshot frames "$1" look >/dev/null 2>&1 && echo safe || echo refused; }
+[[ $(verdict retried) == "$(verdict retried-copy)" ]]

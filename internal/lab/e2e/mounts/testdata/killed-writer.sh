@@ -53,3 +53,13 @@ for way in goes_on reopened patched not_the_last in_between; do
   echo 'all of it, in place' 1<>sim.2.abc
   await "overwritten$n"
 done
+
+# Retries that do not truncate: of a file that was left empty, and with the header last.
+sh -c 'kill -9 $$' >sim.2.abc || true
+unfinished
+echo 'all of it' 1<>sim.2.abc
+await filled
+crash >sim.2.abc
+unfinished
+python3 -c 'import os; f = os.open("sim.2.abc", os.O_WRONLY); os.pwrite(f, b"body", 3); os.pwrite(f, b"2", 1); os.pwrite(f, b"123", 0)'
+await header-last
