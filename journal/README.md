@@ -193,6 +193,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Past measurements](past-measurements.md)
 - [Campaigns of faults](campaigns.md)
 - [An independent check of the promises, at level 3](check-of-level-3.md)
+- [What the fixes of level 3 cost](cost-of-level-3.md)
 - [Changes to the fault tests and their judge](test-changes.md)
 - [The work that CI refused](refused-work.md)
 - [A second reading of the marker, the private copy, mapped writes and the page cache](reading-the-new-mount.md)
@@ -427,10 +428,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mapped write from before a rollback landed in the restored file](bug-limit-stuck-mapping-writes-into-rollback.md) | Fixed |
 | [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Fixed |
 | [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
-| [`du --snapshots` says 0 B for a directory whose subdirectory has 4 MiB](bug-meta-du-snapshots-misses-a-moved-shot.md) | Open |
+| [`du --snapshots` missed a shot that was moved in](bug-meta-du-snapshots-misses-a-moved-shot.md) | Fixed |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Fixed |
-| [restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Open |
-| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
 | [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
@@ -527,6 +526,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Fixed |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
+| [A supervisor could push a deletion out of the audit](bug-supervisor-floods-the-audit.md) | Fixed |
+| [A user's `sync` of a read-only directory left its destination reserved](bug-library-read-only-copy-stays-reserved.md) | Fixed |
+| [A mirror overwrote a hard link outside its destination](bug-library-mirror-overwrites-a-link-outside.md) | Fixed |
+| [A mirror and a program that mapped a file of its destination waited for each other](bug-library-mirror-and-mapping-wait-for-each-other.md) | Fixed |
+| [A reservation dropped a store to a mapping](bug-library-sync-drops-a-mapped-write.md) | Fixed |
 | [`sync` with a render credential left its destination reserved](bug-library-render-sync-leaves-destination-reserved.md) | Fixed |
 | [A mirror stopped for good once its credential was renewed under another name](bug-library-renewed-credential-stops-the-mirror.md) | Fixed |
 | [One huge empty file stalled a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Fixed |
@@ -582,7 +586,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [One user of a mount takes all the schedules](bug-one-user-takes-all-schedules.md) | Fixed |
 | [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
-| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Open |
+| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Partly |
 | [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md) | Fixed |
 | [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md) | Fixed |
 | [Through Samba, a user deleted others' files from sticky and read-only directories](bug-copy-samba-user-deletes-what-she-may-not.md) | Fixed |
@@ -623,17 +627,14 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The documented failback never succeeded if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Fixed |
 | [One file with many extended attributes stopped a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Fixed |
 | [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Fixed |
-| [One file with many extended attributes stops a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Open |
 | [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Fixed |
-| [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Open |
 | [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |
 | [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md) | Fixed |
 | [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
 | [A store in a third failure domain stopped all writes](bug-ledger-new-store-stops-all-writes.md) | Fixed |
-| [A workstation cannot delete a snapshot that holds anything](bug-copy-samba-cannot-delete-a-snapshot.md) | Open |
 | [The manual said that a workstation can delete a snapshot](bug-copy-samba-cannot-delete-a-snapshot.md) | Fixed |
 | [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md) | Fixed |
-| [One mount in one shot passes a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Open |
+| [One mount in one shot passed a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Fixed |
 | [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md) | Fixed |
 | [With a directory for each frame, a pass that has lost every frame is not missed](bug-field-frame-directories-hide-a-lost-pass.md) | Fixed |
 | [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md) | Fixed |
@@ -644,12 +645,12 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback to a mixed snapshot makes its frames safe](bug-field-rollback-makes-a-mixed-snapshot-safe.md) | Fixed |
 | [An unfinished pass called `texture` is safe if the check starts at `render`](bug-field-texture-pass-unchecked-from-render.md) | Fixed |
 | [After the rollback of any file, a pass that is then removed is not missed](bug-field-unrelated-rollback-hides-an-emptied-pass.md) | Fixed |
-| [`--flush` waits without bound while the timeline keeps changing its leader](bug-flush-begins-again-under-each-leader.md) | Open |
+| [`--flush` waited without bound while the timeline kept changing its leader](bug-flush-begins-again-under-each-leader.md) | Fixed |
 | [A recovery that forgets a stripe, together with one lost store, loses old files](bug-forgotten-stripe-and-lost-store.md) | Fixed |
 | [A cache whose writer was killed after 4 KiB is safe to review](bug-limit-cut-cache-is-safe-to-review.md) | Fixed |
 | [An `O_TMPFILE` file that had lost its writes in a fence could still be linked](bug-lost-unnamed-file-can-be-linked.md) | Fixed |
 | [One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open](bug-meta-open-file-passes-its-new-quota.md) | Fixed |
-| [A shard's new leader takes a full quota for empty](bug-meta-quota-forgotten-by-a-new-leader.md) | Open |
+| [A shard's new leader took a full quota for empty](bug-meta-quota-forgotten-by-a-new-leader.md) | Fixed |
 | [A restart during `shards add` left the new shard's replicas with different records](bug-meta-shard-added-beside-a-restart-diverges.md) | Fixed |
 | [A snapshot waits for a shard that is down, though that holds nothing of it any more](bug-meta-snapshot-waits-for-a-shard-it-has-left.md) | Open |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
@@ -697,7 +698,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A drained meta reported rot that was not there](bug-raft-drained-meta-reports-rot.md) | Fixed |
 | [In a crew of five, an old disk vouched for an empty one](bug-raft-old-disk-vouches-for-an-empty-one.md) | Fixed |
 | [A meta that was only cut off voted again after an empty one had stood in for it](bug-raft-replaced-meta-returns-and-votes.md) | Fixed |
-| [`status` calls it safe to stop a meta though the other two cannot reach each other](bug-raft-safe-to-stop-beside-a-broken-link.md) | Open |
+| [`status` called it safe to stop a meta though the others could not reach each other](bug-raft-safe-to-stop-beside-a-broken-link.md) | Fixed |
 | [A reader's mapping can miss this mount's stores](bug-second-inode-of-a-reader.md) | Open |
 | [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
 | [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |

@@ -117,6 +117,3 @@ const (
 	FrameRangeXattr  = "user.realmfs.frames"
 	FrameIgnoreXattr = "user.realmfs.frames.ignore"
 )
-
-// MarkerPrefix starts the name of the snapshot that a transfer takes of its destination as it begins. Its origin is even, unlike a copy's.
-const MarkerPrefix = ".receiving-"

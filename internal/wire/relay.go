@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -80,7 +81,8 @@ func (r *Router) passOn(ctx context.Context, call Request, inner *pb.Relayed) Re
 // serveRelayed is the second node's part.
 func (r *Router) serveRelayed(ctx context.Context, call Request, inner *pb.Relayed) Reply {
 	client := DecodeHolder(inner.Caller)
-	ctx, end := context.WithCancelCause(WithCaller(ctx, client))
+	origin, _ := netip.AddrFromSlice(inner.Origin)
+	ctx, end := context.WithCancelCause(WithOrigin(WithCaller(ctx, client), origin))
 	defer end(nil)
 	request := Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message, Meter: call.Meter}
 	if meter, ok := call.Meter.(RelayMeter); ok {
@@ -115,8 +117,13 @@ func (r *Router) through(via string) *Node {
 	if via == "" {
 		return r.Node
 	}
-	node := &Node{network: detour{r.Node.network, via}}
-	node.SetCluster(r.Node.Cluster())
+	return r.Node.Through(via)
+}
+
+// Through returns a node whose calls to a meta go by way of another.
+func (n *Node) Through(via string) *Node {
+	node := &Node{network: detour{n.network, via}}
+	node.SetCluster(n.Cluster())
 	return node
 }
 

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"syscall"
@@ -9,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -135,7 +133,7 @@ func (l *leader) deleteMarker(ctx context.Context, request *pb.DeleteSnapshotReq
 		snapshot = kv.Get[pb.Snapshot](state, snapshotKeys.Uint(request.Dir).Bytes(request.Name))
 	})
 	switch {
-	case snapshot != nil && !isMarker(snapshot):
+	case snapshot != nil && !snapshot.Reserves:
 		request.Dir = 0
 	case isMeant(snapshot, request.Sequence):
 		request.Sequence = snapshot.Sequence
@@ -147,17 +145,6 @@ func (l *leader) deleteMarker(ctx context.Context, request *pb.DeleteSnapshotReq
 		return nil, wire.Refused(syscall.EACCES)
 	}
 	return reply, err
-}
-
-// isMarker also knows those that were taken below level 3, and so reserve nothing.
-func isMarker(snapshot *pb.Snapshot) bool {
-	return snapshot.Reserves || snapshot.Origin != 0 && snapshot.Origin%2 == 0 && bytes.HasPrefix(snapshot.Name, []byte(realm.MarkerPrefix))
-}
-
-// mayReserve is false while some shard might not know of reservations.
-func (l *leader) mayReserve() (may bool) {
-	l.group.View(func(pebble.Reader) { may = l.machine.level() >= level.Three })
-	return may
 }
 
 // drain sends a request to each shard of a directory, if that is reserved.
