@@ -313,6 +313,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
 | [A short outage of the servers cost a sound mount its mapped write](bug-ledger-outage-fails-a-mapped-write.md) | Fixed |
 | [A socket or a FIFO was cut off once another mount had renamed it 17 times](bug-fix-many-renames-cut-a-socket.md) | Fixed |
+| [Shared appends beside a shared mapping stalled a mount's snapshots](bug-record-appends-and-mappings-stall-snapshots.md) | Fixed |
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
@@ -339,7 +340,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Fixed |
 | [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Fixed |
 | [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Fixed |
-| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
+| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Partly fixed |
 | [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Fixed |
 | [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Fixed |
 | [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Fixed |
@@ -434,6 +435,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
 | [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Open |
+| [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md) | Open |
 | [`realmfs pin` exits with 0 though a rollback has discarded its redirected output](bug-task-exits-0-after-rollback-drops-its-output.md) | Fixed |
 | [A directory named through a link shows an outer snapshot's old files](bug-task-link-in-snapshot-hides-inner-directory.md) | Fixed |
 | [Below `--live`, paths stay in a replaced directory, and frames are saved there](bug-task-live-path-stays-in-replaced-directory.md) | Fixed |
@@ -451,7 +453,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A cluster stopped when its credentials expired, though their files had been renewed](bug-renewed-credential-is-not-read.md) | Fixed |
 | [A mount by an automounter hung](bug-mount-on-demand-hangs.md) | Fixed |
 | [One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs](bug-raft-hung-disk-leader-keeps-leading.md) | Fixed |
-| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Open |
+| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | A limit |
 | [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Fixed |
 | [If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end](bug-leads-dead-spare-blocks-shards-add.md) | Fixed |
 | [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Fixed |
@@ -538,7 +540,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Fixed |
 | [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
 | [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Fixed |
-| [With a hung cache disk, `remount` stops the mount and gets it fenced](bug-task-remount-hangs-on-a-hung-cache-disk.md) | Open |
+| [With a hung cache disk, `remount` stops the mount and gets it fenced](bug-task-remount-hangs-on-a-hung-cache-disk.md) | Fixed |
 | [After a threaded writer is killed, `remount` is refused](bug-fix-killed-writer-blocks-remount.md) | Fixed |
 | [During a rolling upgrade, four of five metas did not come back from a power cut](bug-fix-mixed-crew-of-five-stays-down-after-a-power-cut.md) | Fixed |
 | [A meta that booted again and its stand-in restarted each other for ever](bug-fix-two-runs-of-a-seat-restart-each-other.md) | Fixed |
@@ -679,6 +681,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A user passed a working directory that another mount had just closed](bug-mount-old-mode-of-a-busy-working-directory.md) | Fixed |
 | [A file that was opened while a write waited got a second inode for good](bug-mount-open-during-a-wait-splits-the-file.md) | Fixed |
 | [A large `RWF_APPEND` overwrote another mount's bytes, if anybody called `stat` meanwhile](bug-mount-synchronous-append-overwrites-other-mounts-bytes.md) | Fixed |
+| [A code that narrowed beside a backup filled the cluster](bug-upgrade-narrowing-fills-the-cluster.md) | Fixed |
 | [With `--kernel-cache`, a moved directory's name was sometimes never kept again](bug-moved-directorys-name-is-never-kept.md) | Fixed |
 | [A write can get ENOSPC while there is room](bug-no-space-with-room-free.md) | Fixed |
 | [A backup kept the wrong records of one follower](bug-operator-backup-keeps-a-followers-wrong-records.md) | Fixed |
@@ -724,10 +727,17 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Open |
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
+| [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
+| [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Partly fixed |
+| [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Open |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Open |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
-| [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Open |
+| [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Fixed |
 | [The last founder could not refill itself once the other two had been replaced](bug-raft-last-founder-cannot-refill.md) | Fixed |
+| [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Open |
+| [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Fixed |
+| [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Fixed |
+| [Servers stopped when they ran out of descriptors](bug-servers-stop-when-out-of-descriptors.md) | Fixed |
 | [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Partly fixed |
 | [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Open |
 | [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Open |

@@ -75,6 +75,9 @@ type reign struct {
 	end     context.CancelFunc
 	current bool // All of earlier terms is applied.
 
+	serving context.Context // The machine's part of ctx.
+	suspend context.CancelFunc
+
 	proposed  []*request   // In the log, in order, and not committed yet.
 	reads     [][]*request // The batches of barriers that await a majority, in order.
 	readsMade uint64       // How many batches there have been.
@@ -199,7 +202,7 @@ func (g *Group) balance() {
 		return
 	}
 	var heir uint64
-	leaving := h.leaving || r.ctx.Err() != nil // See resignWhereOutvoted.
+	leaving := h.leaving || r.ctx.Err() != nil // See resignWhereBarred.
 	streak := min(r.keptUp, 0)
 	r.abreast = 0
 	g.eachLiveFollower(func(m member, progress tracker.Progress) {
@@ -219,10 +222,13 @@ func (g *Group) balance() {
 			}
 			return
 		}
-		if m == g.preferred && !l.limps && !l.flow.halts(time.Since(h.born)) {
+		own := &h.disk.watchdog.pace
+		fit := !l.limps && !crawlsBeside(l.diskDelay, own.delay())
+		crawls := crawlsBeside(time.Duration(own.sustained.Load()), l.diskDelay)
+		if m == g.preferred && fit && !l.flow.halts(time.Since(h.born)) {
 			streak = r.keptUp + 1
 		}
-		wanted := h.stalls() || h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
+		wanted := h.stalls() || (h.limps() || crawls) && fit || m == g.preferred && streak >= handBackTicks
 		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || leaving {
 			heir = m.raftID()
 		}
@@ -295,6 +301,7 @@ func (g *Group) noteRole() {
 	if g.role == raft.StateLeader && g.reign == nil {
 		g.reign = &reign{term: status.GetTerm()}
 		g.reign.ctx, g.reign.end = context.WithCancel(h.life)
+		g.reign.serving, g.reign.suspend = context.WithCancel(g.reign.ctx)
 		h.log.Info("leading", "group", g.id, "term", g.reign.term)
 	}
 	if g.leader.Swap(status.Lead) != 0 {
@@ -401,8 +408,11 @@ func (g *Group) noteApplied(entries []*raftpb.Entry) {
 		if previous != nil {
 			<-previous
 		}
-		if r.ctx.Err() == nil && !g.outvoted() {
-			g.onLead(r.ctx, r.term)
+		if g.undecided() {
+			r.suspend()
+		}
+		if r.serving.Err() == nil && !g.barred() {
+			g.onLead(r.serving, r.term)
 		}
 	})
 }

@@ -28,7 +28,7 @@ type Group struct {
 
 	election atomic.Pointer[chan struct{}] // Set while one is expected, and closed afterwards.
 
-	mu         sync.RWMutex  // Guards the machine, and:
+	mu         *stateLock    // Guards the machine, and:
 	state      *kv.State     // Its part of the state. Replacing it takes writeTurn too.
 	applied    uint64        // Written by the applier alone.
 	changed    chan struct{} // Closed and replaced when applied moves.
@@ -46,6 +46,9 @@ type Group struct {
 	hashing   atomic.Pointer[hashing]         // For the latest command of one.
 	frozen    atomic.Int32                    // How many states are being hashed.
 	recorded  atomic.Pointer[pb.Disagreement] // As in the state.
+	disputed  atomic.Bool                     // Another member has said that it is undecided.
+	// unopposedIn is the era of the last comparison that this member led without a finding against itself.
+	unopposedIn atomic.Uint64
 
 	backup uint64              // The one that the machine was last seen to be in. Guarded by mu.
 	cut    atomic.Pointer[cut] // For that backup, if this member has it.
@@ -62,7 +65,7 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		return nil, err
 	}
 	g := &Group{
-		host: h, id: id, applied: index, state: kv.NewState(h.disk.state),
+		host: h, id: id, applied: index, mu: newStateLock(), state: kv.NewState(h.disk.state),
 		writeTurn:   make(chan struct{}, 1),
 		holding:     make(chan struct{}, 1),
 		holdingMuch: make(chan struct{}, 1),
@@ -128,6 +131,11 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	if err := g.Leading(); err != nil {
 		return nil, err
 	}
+	return g.submit(ctx, command)
+}
+
+// submit is Propose, also for a leader that serves nobody.
+func (g *Group) submit(ctx context.Context, command []byte) (any, error) {
 	r := &request{ctx: ctx, command: command, done: make(chan struct{})}
 	if err := g.host.post(ctx, func() { g.enqueue(&g.proposals, r) }); err != nil {
 		return nil, err
@@ -236,7 +244,7 @@ func (g *Group) look(ready func(pebble.Reader) bool) (done bool, changed <-chan 
 // Leading returns nil if this member takes itself for the leader, and else
 // NOT_LEADER. Only Barrier and Propose can be sure.
 func (g *Group) Leading() error {
-	if g.host.disk.watchdog.wedged.Load() || g.outvoted() {
+	if g.host.disk.watchdog.wedged.Load() || g.barred() || g.undecided() {
 		return wire.NotLeader("")
 	}
 	if g.leader.Load() == g.host.self.raftID() {

@@ -39,6 +39,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
+	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -131,7 +132,7 @@ type Host struct {
 	// These follow the stored roster. Only the loop replaces them.
 	crew     atomic.Pointer[pb.Crew]
 	byID     atomic.Pointer[map[realm.Shard]*Group]
-	reformed atomic.Uint64 // The roster's version.
+	reformed atomic.Pointer[pb.Cluster] // The roster that they follow.
 
 	runs   atomic.Pointer[seatRuns] // Only the loop replaces them.
 	proven atomic.Bool              // See checkProven.
@@ -167,6 +168,7 @@ type Host struct {
 	running     bool
 	draining    uint64   // The set of members that are being drained.
 	outvotedIn  []uint32 // The groups that it must not lead, as of the last tick.
+	undecidedIn []uint32 // Those in which it awaits a comparison.
 	leaving     bool     // HandOver has been called.
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
@@ -194,6 +196,7 @@ func Open(config Config) (*Host, error) {
 	if config.KeepLogBytes == 0 {
 		config.KeepLogBytes, config.archiveBytes = 4<<20, maxArchiveBytes
 	}
+	config.FS = durable.AwaitDescriptors(config.FS) // To the watchdog, a long wait is a hung disk.
 	lock, err := lockDir(config.FS, config.Dir)
 	if err != nil {
 		return nil, err
@@ -290,6 +293,9 @@ func (h *Host) loadGroups() (err error) {
 func (h *Host) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
 	h.running = true
+	if h.seats > 1 {
+		h.disk.voter.Store(h)
+	}
 	h.workers.Go(h.writeLog)
 	h.workers.Go(h.keepMark)
 	h.workers.Go(h.watchDisk)
@@ -301,6 +307,7 @@ func (h *Host) Run(ctx context.Context) error {
 		h.workers.Go(h.watchEras)
 		h.workers.Go(h.watchHistories)
 		h.workers.Go(h.keepComparing)
+		h.workers.Go(h.keepDeciding)
 	}
 	for _, g := range h.groups {
 		h.workers.Go(g.applyCommitted)
