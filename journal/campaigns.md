@@ -680,6 +680,7 @@ c6689570 ends that wait after 10 s. Both seeds were then played again, and no re
 **One of those two found something else, which is open.** A mirror sent two snapshots, and refused the third because "the destination has files or changes that did not come from the source". Nobody else had written there.
 Its mount was remounted just as it finished the second copy, a few seconds after two faults of leaders. A guess is that a file's mark as open or unfinished differed between that copy and the live tree.
 The scenario ended there, so it did not read the copies, or try the mirror again. 465 runs of a mirror beside remounts alone did not show it.
+A copy now waits for its receiver's closes. Without that wait, the late close in `TestOthersAtADestination` stops the next transfer. That fits the guess, but does not prove that it was the cause here.
 
 One more run never began, since its program had not been built.
 
