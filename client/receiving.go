@@ -72,6 +72,10 @@ func (f *File) awaitUnreservedToFillLocked(ctx context.Context, giveWay <-chan s
 		if !keptOut || len(f.receiving) > 0 {
 			return err
 		}
+		if n := f.inode; n.lease.state == held { // A receiver has left it behind, and this handle would keep it.
+			n.lease.yield = true
+			f.client.reviewLocked(n)
+		}
 		f.client.mu.Unlock()
 		err = backoff.Wait(ctx)
 		if f.client.mu.Lock(); err != nil {

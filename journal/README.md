@@ -525,7 +525,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Fixed |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
-| [No mirror ran through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Fixed |
+| [No mirror runs through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Open |
 | [A supervisor could push a deletion out of the audit](bug-supervisor-floods-the-audit.md) | Fixed |
 | [A user's `sync` of a read-only directory left its destination reserved](bug-library-read-only-copy-stays-reserved.md) | Fixed |
 | [A mirror overwrote a hard link outside its destination](bug-library-mirror-overwrites-a-link-outside.md) | Fixed |

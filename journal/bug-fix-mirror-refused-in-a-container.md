@@ -1,15 +1,14 @@
-# No mirror ran through a mount in a container
+# No mirror runs through a mount in a container
 
-**State** Fixed.
+**State** Open.
 
-**Kind** Lasting false error. Reservations caused it, and no release had it.
+**Kind** Lasting error. Reservations caused it, and the last release lacks it.
 
 **Found by** `realmfs torture --light --scenarios --tasks --features --tls`, seed 268783543, six times in one run.
 
-**Cause** A mount lets a receiver pass by its process, and refused one that it could not see.
+**Cause** A mount lets a receiver pass by its process, and refuses one that it cannot see.
 
-**Fix** Such a mount lets all unseen requests of the receiver's user pass. Other users and other mounts are still kept out.
+**Fix** None yet. Letting all unseen requests of the receiver's user pass was tried, and undone. The mirrors ran, but handles outside the destination then carried the reservation too: mapped writes got ESTALE, and a mount hung.
+It would have to be kept to the nodes below the reserved directory.
 
-**Test** That torture's scenario `mirrorWithKills`.
-
-**Cost** On such a mount, that user's other programs are not kept out during a transfer, as in the last release.
+**Test** Only that torture's scenario `mirrorWithKills`.

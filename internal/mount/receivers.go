@@ -16,10 +16,8 @@ import (
 )
 
 // receiver is a process that has reserved a directory (R21). Its requests pass, and those of its children do not.
-// If the mount cannot see it, Process is 0, and all of its user's unseen requests pass.
 type receiver struct {
 	Process     uint32
-	UID         uint32
 	Reservation client.Reservation
 }
 
@@ -62,9 +60,9 @@ func (all *receivers) remove(handle uint64) {
 }
 
 // heldBy returns the reservations of a thread's process, in order.
-func (all *receivers) heldBy(from fuse.Caller) (held []client.Reservation) {
+func (all *receivers) heldBy(thread uint32) (held []client.Reservation) {
 	for _, r := range all.load() {
-		if r.Process != 0 && caller.InProcess(from.Pid, r.Process) || r.Process == 0 && !caller.IsVisible(from.Pid) && from.Uid == r.UID {
+		if caller.InProcess(thread, r.Process) {
 			held = append(held, r.Reservation)
 		}
 	}
@@ -81,9 +79,7 @@ func (r controlled) Receive(name string, options client.SnapshotOptions) (client
 		return client.Snapshot{}, err
 	case !r.isRootOr(dir.UID):
 		return client.Snapshot{}, syscall.EPERM
-	case !caller.IsVisible(r.caller.Pid):
-		process = 0
-	case process == 0:
+	case !caller.IsVisible(r.caller.Pid) || process == 0:
 		return client.Snapshot{}, control.ErrnoUnseen
 	}
 	if err := r.offerMappedWrites(); err != nil {
@@ -92,7 +88,7 @@ func (r controlled) Receive(name string, options client.SnapshotOptions) (client
 	options.UID = r.caller.Uid
 	snapshot, err := r.client.CreateSnapshot(r.ctx, r.node.ID, name, options)
 	if snapshot.Reserves {
-		r.receivers.add(r.handle, receiver{process, r.caller.Uid, client.Reservation{Dir: snapshot.Dir, Sequence: snapshot.Sequence}})
+		r.receivers.add(r.handle, receiver{process, client.Reservation{Dir: snapshot.Dir, Sequence: snapshot.Sequence}})
 	}
 	return snapshot, err
 }

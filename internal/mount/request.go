@@ -32,7 +32,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
-	if held := f.receivers.heldBy(header.Caller); held != nil {
+	if held := f.receivers.heldBy(header.Pid); held != nil {
 		ctx.inner = client.Receiving(ctx.inner, held)
 	}
 	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, node: f.table.Node(header.NodeId)}
