@@ -11,4 +11,4 @@
 **Fix** None yet. Letting all unseen requests of the receiver's user pass was tried, and undone. The mirrors ran, but handles outside the destination then carried the reservation too: mapped writes got ESTALE, and a mount hung.
 It would have to be kept to the nodes below the reserved directory.
 
-**Test** Only that torture's scenario `mirrorWithKills`.
+**Test** `TestReproducers/fix-mirror-refused-in-a-container`, which is expected to fail.
