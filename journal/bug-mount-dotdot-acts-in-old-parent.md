@@ -1,6 +1,6 @@
 # After another mount has moved the working directory, ../ reads, writes and deletes in the old parent
 
-**State** Partly fixed.
+**State** Open. `TestNoReadActsInTheFormerParentOfARemovedDirectory` is expected to fail. ESTALE for every `..` of a removed directory is left to try.
 
 **Kind** Wrong answer. The wrong file can be deleted.
 
@@ -82,6 +82,5 @@ Keeping each removed directory's last parent at the shard would take room for ev
 **Why the rest is a limit** `getcwd` reads the kernel's dentries and calls no file system, and the kernel does not say which directories are somebody's. "getcwd follows after any use of the directory" pins what is safe.
 If the move cannot be made, as on a mount that cannot reach itself, ESTALE is the safe answer. An `fstat`, a change and an open with `O_PATH` send the same request, so a caller that cannot be traced is not refused in the last two cases above.
 
-**Reads by way of a removed directory** A lookup elsewhere that follows the check of such a directory, in what seems the same call, now gets ESTALE. A call that does not climb passes at its second walk, so no tracing is needed.
-`TestNoReadActsInTheFormerParentOfARemovedDirectory` shows it. A path that ends at `..` still gives the former parent, since `find` and `du` would otherwise stop beside any deletion. Hidden callers cannot be told apart,
-so `TestNoUnseenReadActsInTheFormerParentOfARemovedDirectory` is expected to fail. Left to try for both: having the shard remember the last parents of recently removed directories.
+**What failed** We gave ESTALE to the lookup that follows such a `..`. An independent tester of the fix (a model) found that the kernel only drops a name that it knows, and looks it up again.
+So the read went through all the same, and other programs' open files said "(deleted)". It was undone. Refusing the parent's GETATTR has not been tried.

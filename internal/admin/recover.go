@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -98,6 +100,15 @@ func (r *RecoveryReport) Changes() string {
 		r.RemovedNames, mend.FoundPrefix, r.FoundInodes, r.DeletedSnapshots, r.StoppedRestores)
 }
 
+// whoIsServed is for the time after a recovery, when only the stores may know of a revocation.
+func whoIsServed(cluster *pb.MapChange) string {
+	stores := new(placement.Map).With(cluster).Present()
+	if up := slices.DeleteFunc(slices.Clone(stores), (*pb.Store).GetDown); 2*len(up) <= len(stores) {
+		return "with TLS, mounts are served only once most stores have joined or been removed"
+	}
+	return "clients are served"
+}
+
 func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 	switch s.Recovery = reportRecovery(status.Recovery, status); {
 	case s.Recovery == nil:
@@ -113,7 +124,7 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 		s.Ill(Trouble{
 			What: fmt.Sprintf("the recovery of %s, which may have lost confirmed changes, has not been accepted (%s)",
 				s.Recovery.Began.Format(time.RFC3339), s.Recovery.Changes()),
-			Response: "clients are served, but the stores delete nothing, so no space is freed",
+			Response: whoIsServed(status.Map) + ", but the stores delete nothing, so no space is freed",
 			Advice:   "run 'realmfs fsck' and look at the latest work; then run 'realmfs accept-recovery'",
 		})
 		for _, job := range s.Recovery.Stopped {

@@ -43,7 +43,7 @@ func awaitDecoding(ctx context.Context, router *wire.Router, cluster *pb.MapChan
 	_, statuses := askStores(ctx, router, cluster)
 	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s.GetUndecodedStripes() > 0 }) {
 		return errors.New("the recovery is not accepted, since some data has yet to be decoded from stripes that it has forgotten: " +
-			"start the stores that are down, or add stores if the cluster is full, and then run this again")
+			"start the stores that are down or remove them, or add stores if the cluster is full, and then run this again")
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // Only a call that climbs out of a directory by ".." needs the dentry to be under the true parent (moved.go),
@@ -51,26 +50,8 @@ func (r *request) letIntoRemoved(err error) error {
 		return r.letInAstray()
 	case r.systemCall().ChangesByPath():
 		return errRemovedDir
-	case r.caller.Pid != 0:
-		r.moves.inRemoved.add(r.caller.Pid)
-		r.moves.callsInRemoved.add(threadsCall{r.caller.Pid, r.systemCall()})
 	}
 	return nil
-}
-
-type threadsCall struct {
-	thread uint32
-	call   caller.SystemCall
-}
-
-// mayHaveLeftRemoved reports whether a lookup may follow the ".." of such a directory, and so must get ESTALE.
-// Any other call passes at its second walk. One that ends at ".." makes no lookup: find leaves a directory so, and checks where it is.
-func (r *request) mayHaveLeftRemoved() bool {
-	if r.caller.Pid == 0 || !r.moves.inRemoved.remove(r.caller.Pid) || !r.moves.callsInRemoved.remove(threadsCall{r.caller.Pid, r.systemCall()}) {
-		return false
-	}
-	attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
-	return !isGone(err) && (err != nil || attr.Links > 0) // Or it is still inside.
 }
 
 // letInAstray lets the caller into a directory whose dentry is under a former parent.

@@ -33,9 +33,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 			return fuse.OK
 		}
 	}
-	if r.mayHaveLeftRemoved() {
-		return r.stale()
-	}
 	claim, isClaim := control.ParseClaim(name)
 	if isClaim && r.node.ID.SnapDir {
 		f.enterClaim(at, claim, in.Owner, out)

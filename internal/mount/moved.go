@@ -52,9 +52,6 @@ const (
 type moves struct {
 	places chan struct{} // Has an element for each guide that walks.
 
-	inRemoved      expectedCalls[uint32]      // The threads that have been let into a removed directory since their last lookup,
-	callsInRemoved expectedCalls[threadsCall] // and their calls.
-
 	mu        sync.Mutex
 	guides    map[uint32]*guide // By their threads.
 	strays    map[uint32]stray  // By their threads (climb.go).

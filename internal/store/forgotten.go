@@ -91,7 +91,7 @@ func (f *forgottenStripe) settle(ctx context.Context, slot int, successor *pb.Ve
 		}
 		return &pb.ReadReply{Context: contextAt(f.Stripe, slot), Checksums: wire.Checksums(data)}, data, failure
 	})
-	awaited := func(other *pb.Store) bool { return other.Down && !other.Out }
+	awaited := func(other *pb.Store) bool { return other.Down && !other.Removed }
 	if errors.Is(failure, errSourceless) && !slices.ContainsFunc(f.ledger.currentMap().Stores, awaited) {
 		return true, false // It is lost. While a recovery awaits an operator, each review tries again.
 	}

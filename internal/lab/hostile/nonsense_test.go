@@ -197,6 +197,7 @@ func (b *babbler) babbleAtAStore() {
 		_, _, _ = wire.Read.CallBulk(b.ctx, b.router.Node, b.cluster.Store(1).Address, read, nil)
 	}
 	if write.Forwarder != 0 && data == "" { // The store rightly waits for the bytes, for longer than the babbler may ignore a recall.
+		_, _, _ = wire.Read.CallBulk(b.ctx, b.router.Node, b.cluster.Store(1).Address, read, nil) // While its session lasts.
 		b.waiting.Go(send)
 	} else {
 		send()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -126,11 +127,16 @@ func (s *coldStore) forgetStripesAndWipe(recoded bool, stores ...*Server) {
 func TestParityMakesUpForALostStoreThoughARecoveryForgetsItsStripes(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		recoded bool
-		lost    int
-	}{{false, 1}, {false, 2}, {true, 2}} {
+		recoded, backedUp bool
+		lost              int
+	}{{false, false, 1}, {false, true, 1}, {false, false, 2}, {true, false, 2}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+				if c.backedUp {
+					s.fill("/backed-up", 60, 1000, 2000)
+					_, err := s.createBackup(s.ctx, simdisk.New(DiskCapacity), "/vault", 1)
+					s.must(err)
+				}
 				s.forgetStripesAndWipe(c.recoded, s.Stores[:c.lost]...)
 				s.checkFiles()
 				s.must(s.acceptRecovery(s.ctx))
@@ -216,4 +222,33 @@ func TestDeadStoresCanBeRemovedThoughTooFewDomainsAreLeft(t *testing.T) {
 		wipeAll(s.Stores[2], s.Stores[3])
 		s.checkFiles()
 	})
+}
+
+func TestARecoveryIsNotAcceptedWhileStoresThatAreOutHaveItsPieces(t *testing.T) {
+	t.Parallel()
+	for _, back := range []bool{true, false} {
+		withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+			s.fill("/kept", 60, 1000, 2000)
+			s.atRest()
+			old := s.backUp(0)
+			s.code()
+			stopAll(slices.Concat(s.Metas, s.Stores[5:]))
+			wipeAll(s.Stores[0])
+			s.must(old.restore(s.ctx))
+			time.Sleep(2 * time.Minute)
+			if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "not accepted") {
+				s.t.Fatalf("accepting the recovery gives %v", err)
+			}
+			if back {
+				s.Stores[5].Start()
+				s.Stores[6].Start()
+			} else {
+				s.giveUp()
+				s.removeLast(2)
+			}
+			if s.must(s.acceptRecovery(s.ctx)); back {
+				s.checkFiles()
+			}
+		})
+	}
 }

@@ -3,7 +3,9 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +37,9 @@ func TestARevokedCredentialGetsNoSessionAfterAForcedRecovery(t *testing.T) {
 	directed(t, Options{Shards: 1, Clients: credential.Holder{Role: credential.Render}}, func(ctx context.Context, c *Cluster, must func(error)) {
 		if loseARevocation(ctx, c, must); getsASession(ctx, c, "thief") {
 			t.Error("it got one while the stores were down")
+		}
+		if report, err := c.status(ctx); err != nil || !strings.Contains(fmt.Sprint(report.Problems), "only once most stores") {
+			t.Errorf("status does not say that mounts wait: %v, %v", report, err)
 		}
 		for _, store := range c.Stores {
 			store.Start()

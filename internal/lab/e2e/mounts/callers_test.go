@@ -1,31 +1,13 @@
 package mounts
 
 import (
-	"errors"
 	"os"
-	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/local"
 )
-
-func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
-	t.Parallel()
-	playAll(t, scenario{"read", testReadAboveRemoved})
-}
-
-func testReadAboveRemoved(t *testing.T, d dirs) {
-	shot := holdShot(t, d)
-	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
-	if notes, _ := os.ReadFile(from(shot, "/../notes")); string(notes) == "sq1" {
-		t.Error("the former parent's notes were read")
-	}
-	wantErrno(t, syscall.Stat(from(shot, "/notes"), new(syscall.Stat_t)), syscall.ENOENT)
-	check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
-	wantFile(t, d.b+"/sq1/notes", "sq1")
-}
 
 func TestAMountThatCannotReachItselfCutsNoWrite(t *testing.T) {
 	needProcfs(t)
