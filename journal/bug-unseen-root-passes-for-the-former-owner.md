@@ -1,6 +1,6 @@
 # In a container, a root without `CAP_FOWNER` can change a file that it has just lost
 
-**State** Partly fixed.
+**State** Open.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -8,10 +8,9 @@
 
 **Cause** The kernel asks nothing before `fchmod`, and the mount [trusts a root](bug-former-owner-can-chmod.md) whose capabilities it cannot see.
 
-**Fix** The shard now checks a hidden root too. If that is not the owner, the mount searches the host's procfs, and refuses if any root that waits for FUSE lacks the capability.
+**What is left to try** Looking in the host's procfs, or refusing to mount in a private pid namespace unless a flag accepts that.
 
-**What is left to try** Without `--host-proc`, root is still trusted. ESTALE would have the kernel judge a call by path again, but would fail a true root's `fchmod` or `futimens`, as in `cp -p`. The sticky directory is unchanged.
+**Test** `TestAnUnseenRootNeedsItsCapabilityToo` is expected to fail.
 
-**Test** `TestAnUnseenRootNeedsItsCapabilityToo`. `TestAnUnseenRootNeedsItsCapabilityWithoutTheHostsProcfs` is expected to fail.
-
-**Cost** One search at root's first change of a file that another mount has given away. It gives a false EPERM if a root without the capability waits for FUSE just then.
+**What failed** We searched the host's procfs, and refused if any root that waited for FUSE lacked the capability. An independent tester of the fix (a model) then had a true root's `chmod`
+refused 10 times in 10, because of a bystander on another mount. It was undone. Counting only callers that change this very inode has not been tried.

@@ -39,26 +39,19 @@ func (f *fileSystem) hasOtherOwner(n *node, attr client.Attr) bool {
 // through as that. The kernel's owner can be old, and another mount can change it at any time.
 // A caller whom the kernel cannot have taken for the owner has passed by the needed capabilities.
 func (r *request) setAttrIfAllowed(needed uint64, change client.AttrChange) (client.Attr, error) {
-	if needed != 0 && r.table.MayPassForOwner(r.node, r.caller.Uid) {
+	isTrusted := r.caller.Uid == 0 && !caller.IsVisible(r.caller.Pid) // Its capabilities cannot be seen, and root has them as a rule.
+	if needed != 0 && !isTrusted && r.table.MayPassForOwner(r.node, r.caller.Uid) {
 		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.ID, change)
 		if client.Errno(err) != syscall.EPERM {
 			return attr, err
 		}
 		if attr, err = r.client.Stat(r.ctx, r.node.ID, client.Latest); err != nil {
 			return attr, err
-		} else if !r.isCapable(needed, attr) {
+		} else if !caller.IsCapable(r.caller.Pid, needed, attr.UID, attr.GID) {
 			return attr, syscall.EPERM
 		}
 	}
 	return r.client.SetAttr(r.ctx, r.node.ID, change)
-}
-
-// isCapable trusts a root of whom nothing can be seen.
-func (r *request) isCapable(needed uint64, file client.Attr) bool {
-	if r.caller.Uid == 0 && !caller.IsVisible(r.caller.Pid) {
-		return !r.host.ShowsAll() || !r.host.HasIncapableRoot(needed, lookLimit)
-	}
-	return caller.IsCapable(r.caller.Pid, needed, file.UID, file.GID)
 }
 
 // capabilitiesFor returns the bits of those that it takes to make a change to another's file.

@@ -92,7 +92,7 @@ func review(waiters []Waiter, deadline time.Time) []Waiter {
 	var looks sync.WaitGroup
 	for i, w := range waiters {
 		if w.hasRun() {
-			looks.Go(func() { waiters[i] = w.thread.asWaiter(deadline, w.thread.describe) })
+			looks.Go(func() { waiters[i] = w.thread.asWaiter(deadline) })
 		}
 	}
 	looks.Wait()
@@ -137,15 +137,15 @@ func isFUSE(function string) bool {
 	return strings.HasPrefix(function, "request_wait_answer") || strings.Contains(function, "fuse_")
 }
 
-// asWaiter returns the zero Waiter if the thread is not waiting for FUSE. One that is runnable may be about to.
-func (t hostThread) asWaiter(deadline time.Time, describe func(runs uint64) Waiter) Waiter {
+// asWaiter returns the zero Waiter if the thread is waiting for no FLUSH. One that is runnable may be about to fall asleep in one.
+func (t hostThread) asWaiter(deadline time.Time) Waiter {
 	atFirst, _ := t.schedule()
 	for ; time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		used, runs := t.schedule()
 		runnable, function := strings.Contains(t.read("status"), "\nState:\tR"), t.read("wchan")
 		switch {
 		case isFUSE(function):
-			return describe(runs)
+			return t.describe(runs)
 		case function != "0", used-atFirst > surelyBusy:
 			return Waiter{}
 		case !runnable && t.systemCall() != running && t.read("wchan") == "0":
@@ -155,7 +155,7 @@ func (t hostThread) asWaiter(deadline time.Time, describe func(runs uint64) Wait
 	return Waiter{thread: t}
 }
 
-// describe returns the zero Waiter for a thread that sleeps in FUSE for no FLUSH.
+// describe is asWaiter for a thread that sleeps in FUSE.
 func (t hostThread) describe(runs uint64) Waiter {
 	if !strings.Contains(t.read("status"), "\nVmSize:") { // An exit gives up the memory before the files, and can begin in any call.
 		return Waiter{t, time.Now(), runs, false}

@@ -67,7 +67,7 @@ func TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid(t *testing.T) {
 	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) { playInContainers(t, scenario{"write", testWriteByMember}) })
 }
 
-func TestAnUnseenRootNeedsItsCapabilityWithoutTheHostsProcfs(t *testing.T) {
+func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	known.RacyBug(t, "unseen-root-passes-for-the-former-owner", func(t *testing.T) {

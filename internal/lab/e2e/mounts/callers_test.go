@@ -26,9 +26,3 @@ func testWriteOnDetachedMount(t *testing.T, cluster *local.Cluster) {
 	}
 }
 
-func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	needHostProc(t)
-	playInContainers(t, scenario{"fchmod", testRootAsFormerOwner})
-}
