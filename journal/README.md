@@ -686,6 +686,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A file that was opened while a write waited got a second inode for good](bug-mount-open-during-a-wait-splits-the-file.md) | Fixed |
 | [A large `RWF_APPEND` overwrote another mount's bytes, if anybody called `stat` meanwhile](bug-mount-synchronous-append-overwrites-other-mounts-bytes.md) | Fixed |
 | [A code that narrowed beside a backup filled the cluster](bug-upgrade-narrowing-fills-the-cluster.md) | Fixed |
+| [`up` waited in silence on an older directory whose first crew was empty](bug-fix-up-hangs-on-an-old-empty-crew.md) | Fixed |
+| [A founder that waited on an empty disk exited after the upgrade](bug-fix-waiting-meta-refuses-the-upgrade.md) | Fixed |
 | [With `--kernel-cache`, a moved directory's name was sometimes never kept again](bug-moved-directorys-name-is-never-kept.md) | Fixed |
 | [A write can get ENOSPC while there is room](bug-no-space-with-room-free.md) | Fixed |
 | [A backup kept the wrong records of one follower](bug-operator-backup-keeps-a-followers-wrong-records.md) | Fixed |

@@ -71,12 +71,11 @@ type foundingState struct {
 }
 
 func (c *Cluster) askFounding(ctx context.Context, network wire.Network) (state foundingState, err error) {
-	first := c.firstCrew()
 	for _, meta := range slices.DeleteFunc(c.Nodes(Meta), c.cannotAnswer) {
 		status, failure := admin.MetaStatus(ctx, network, c.Address(meta))
 		if status.GetCluster() != 0 && !status.Empty {
 			timeline := roster.Addresses(roster.CrewOf(status.Roster, realm.Timeline))
-			if slices.Contains(first, meta) || !slices.Equal(timeline, c.Layout.Metas[:len(first)]) {
+			if seats := min(len(timeline), len(c.Layout.Metas)); meta.Index < seats || !slices.Equal(timeline, c.Layout.Metas[:seats]) {
 				return foundingState{founded: true}, nil
 			}
 			state.remains = true

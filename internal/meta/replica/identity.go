@@ -146,6 +146,9 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 	if err != nil {
 		return err
 	}
+	if was := id.Roster; id.Cluster == 0 && was.Id == 0 && slices.Equal(was.Metas, want.Roster.Metas) && was.Shards == want.Roster.Shards {
+		id.Roster = want.Roster // It holds nothing yet, and may have waited under another default size of crews.
+	}
 	if err := disagreement(want.Roster, id.Roster); err != nil {
 		return fmt.Errorf("%w: start the node as it was first started, or give it another directory", err)
 	}

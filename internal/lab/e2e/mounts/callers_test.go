@@ -25,4 +25,3 @@ func testWriteOnDetachedMount(t *testing.T, cluster *local.Cluster) {
 		t.Errorf("the snapshot holds %d bytes of %d", size, len(source))
 	}
 }
-
