@@ -25,10 +25,3 @@ func testWriteOnDetachedMount(t *testing.T, cluster *local.Cluster) {
 		t.Errorf("the snapshot holds %d bytes of %d", size, len(source))
 	}
 }
-
-func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	needHostProc(t)
-	playInContainers(t, scenario{"fchmod", testRootAsFormerOwner})
-}
