@@ -531,6 +531,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
 | [No mirror runs through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Open |
+| [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Open |
+| [A mirror with nothing to send leaves its destination reserved](bug-mirror-with-nothing-to-send-stays-reserved.md) | Open |
+| [A mirror stopped after it had taken back a transfer](bug-fix-mirror-stops-after-taking-back.md) | Fixed |
+| [`warm` refused a directory that it could not pin](bug-fix-warm-refuses-what-it-cannot-pin.md) | Fixed |
 | [A supervisor could push a deletion out of the audit](bug-supervisor-floods-the-audit.md) | Fixed |
 | [A user's `sync` of a read-only directory left its destination reserved](bug-library-read-only-copy-stays-reserved.md) | Fixed |
 | [A mirror overwrote a hard link outside its destination](bug-library-mirror-overwrites-a-link-outside.md) | Fixed |

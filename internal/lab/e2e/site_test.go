@@ -48,6 +48,7 @@ func TestSiteCaches(t *testing.T) {
 	})
 
 	checkWarmingBesideARename(t, reader, writer)
+	checkWarmingWhatHasNoPin(t, cluster)
 	checkCacheRefusals(t, cluster)
 	checkCacheCredentials(t, cluster)
 
@@ -78,6 +79,27 @@ func checkWarmingBesideARename(t *testing.T, here, there string) {
 		}
 		return nil
 	})
+}
+
+func checkWarmingWhatHasNoPin(t *testing.T, cluster *local.Cluster) {
+	whole, limited, file := cluster.MountPath(0), labtest.Dir(t), filepath.Join(t.TempDir(), "vendor.pem")
+	labtest.Shell(t, whole, `mkdir -p show/vendor/shot; cd show/vendor; echo 1 >notes; echo 2 >shot/frame; mkdir .snap/a .snap/b`)
+	succeeds(t, "credential", "issue", "vendor", "--role", "render", "--subtree", "/show/vendor", "--out", file, "--dir", cluster.Dir)
+	background(t, "mount", limited, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", file,
+		"--site-cache", strings.Join(cluster.Layout.Caches, ","))
+	awaitText(t, "/proc/self/mounts", limited)
+	for path, files := range map[string]uint64{
+		whole + "/show/vendor/.snap": 4, limited + "/show/vendor/.snap": 4, limited: 2, limited + "/show": 2, limited + "/show/vendor": 2,
+	} {
+		labtest.Eventually(t, patience, func() (failure error) { // On a busy machine a cache may seem to hang.
+			warming := &control.Warming{OnFailure: func(path string, err error) { failure = fmt.Errorf("%s: %w", path, err) }}
+			err := warming.Run(t.Context(), path)
+			if warmed := warming.Progress(); err != nil || failure == nil && warmed.Files != files {
+				t.Errorf("warming the %d files of %s gave %+v, %v", files, path, warmed, err)
+			}
+			return failure
+		})
+	}
 }
 
 func checkCacheRefusals(t *testing.T, cluster *local.Cluster) {

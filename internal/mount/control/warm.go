@@ -81,22 +81,51 @@ func (w *Warming) Run(ctx context.Context, path string) error {
 	} else if counters.SiteCaches == 0 {
 		return errors.New("its mount has no site cache: use one that was made with --site-cache")
 	}
+	w.walkers.SetLimit(warmWalkers)
+	w.calls.SetLimit(warmCalls)
+	return w.warmIn(ctx, dir, dir, name)
+}
+
+// warmIn warms a file of a directory, or the whole directory if the name is empty. The user knows that directory as shown.
+func (w *Warming) warmIn(ctx context.Context, dir, shown, name string) error {
 	top, err := openMounted(unix.AT_FDCWD, dir)
 	if err != nil {
 		return err
 	}
 	defer top.Close()
 	if name == "" {
-		if top, err = openPinned(top); err != nil {
+		pinned, err := openPinned(top)
+		if errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EACCES) {
+			return w.warmEach(ctx, pathOf(top), shown)
+		} else if err != nil {
 			return fmt.Errorf("cannot pin it: %w", err)
 		}
-		defer top.Close()
+		defer pinned.Close()
+		top = pinned
 	}
-	w.top, w.shownTop = pathOf(top), dir
-	w.walkers.SetLimit(warmWalkers)
-	w.calls.SetLimit(warmCalls)
+	w.top, w.shownTop = pathOf(top), shown
 	w.visit(ctx, w.top+"/"+name)
 	return errors.Join(w.walkers.Wait(), w.calls.Wait(), ctx.Err())
+}
+
+// warmEach takes in turn the entries of a directory that can have no pin: a .snap, or one above a limited mount's subtrees.
+func (w *Warming) warmEach(ctx context.Context, dir, shown string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(entries) && ctx.Err() == nil; i++ {
+		name := entries[i].Name()
+		if entries[i].IsDir() {
+			err = w.warmIn(ctx, filepath.Join(dir, name), filepath.Join(shown, name), "")
+		} else {
+			err = w.warmIn(ctx, dir, shown, name)
+		}
+		if err != nil {
+			w.fail(ctx, filepath.Join(shown, name), err)
+		}
+	}
+	return ctx.Err()
 }
 
 // pathOf leads to an open directory, wherever that has moved.
@@ -124,16 +153,25 @@ func (w *Warming) visit(ctx context.Context, path string) {
 	case info.Mode().IsRegular():
 		err = w.warmFile(ctx, path, uint64(info.Size()))
 	}
+	if err != nil {
+		w.fail(ctx, filepath.Join(w.shownTop, strings.TrimPrefix(path, w.top)), err)
+	} else if info.Mode().IsRegular() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.warmed.Files++
+	}
+}
+
+// fail counts a path that is not warm, unless the run has been stopped.
+func (w *Warming) fail(ctx context.Context, shown string, err error) {
 	if failure, ok := errors.AsType[*fs.PathError](err); ok {
 		err = failure.Err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err == nil && info.Mode().IsRegular() {
-		w.warmed.Files++
-	} else if err != nil && ctx.Err() == nil {
+	if ctx.Err() == nil {
 		w.warmed.Failed++
-		w.OnFailure(filepath.Join(w.shownTop, strings.TrimPrefix(path, w.top)), err)
+		w.OnFailure(shown, err)
 	}
 }
 

@@ -162,14 +162,11 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 	if err := m.tidy(history, base, pending); err != nil {
 		return false, err
 	}
-	next, name := base.Source, base.Destination.Name // Sending this again takes back a transfer whose snapshot has gone.
-	if len(pending) > 0 {
-		next, name = pending[0], freeName(pending[0], history.Destination.Own())
-	} else if !history.Destination.Marker().Reserves {
+	if len(pending) == 0 {
 		return true, nil
 	}
-	if err := m.transfer(ctx, next, name); err != nil {
-		return false, fmt.Errorf("snapshot %q: %w", next.Name, err)
+	if err := m.transfer(ctx, pending[0], freeName(pending[0], history.Destination.Own())); err != nil {
+		return false, fmt.Errorf("snapshot %q: %w", pending[0].Name, err)
 	}
 	return false, nil
 }

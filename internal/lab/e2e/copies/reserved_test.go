@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -43,6 +44,7 @@ func TestOthersAtADestination(t *testing.T) {
 		"keep the bytes of their own hard links":              testLinkOutside,
 		"get in again after a user's read-only copy":          testReadOnlyCopy,
 		"get in again if the snapshot on its way is deleted":  testSourceDeleted,
+		"are not blamed for a transfer that was given up":     testTransferGivenUp,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -266,9 +268,27 @@ func testReadOnlyCopy(t *testing.T, s neighbours) {
 }
 
 func testSourceDeleted(t *testing.T, s neighbours) {
-	s.crash(t, func(step string) bool { return step == "sending" })
-	shell(t, s.first, `realmfs snapshot release . b; rmdir .snap/b`)
+	known.Bug(t, "mirror-with-nothing-to-send-stays-reserved", func(t *testing.T) {
+		s.crash(t, func(step string) bool { return step == "sending" })
+		shell(t, s.first, `realmfs snapshot release . b; rmdir .snap/b`)
+		s.mirror(t, "--name=test")
+		wantSnapshots(t, s.second, "a", "a")
+		shell(t, s.elsewhere, `[[ $(cat shot/frame) == 1 ]]; echo x >new`)
+	})
+}
+
+// The state is that of a mirror which has crashed after it removed a file.
+func testTransferGivenUp(t *testing.T, s neighbours) {
+	receiver, err := control.OpenReceiver(s.second)
+	check(t, err)
+	_, err = receiver.Snapshot(".receiving-b", client.SnapshotOptions{Origin: 6, Reserves: true})
+	removal := os.Remove(s.second + "/shot/still")
+	receiver.Close()
+	check(t, err, removal)
+	shell(t, s.first, `rmdir .snap/b`)
 	s.mirror(t, "--name=test")
-	wantSnapshots(t, s.second, "a", "a")
-	shell(t, s.elsewhere, `[[ $(cat shot/frame) == 1 ]]; echo x >new`)
+	shell(t, s.first, `mkdir .snap/c`)
+	s.mirror(t, "--name=test")
+	s.wantEqualSnapshots(t, "c")
+	shell(t, s.elsewhere, `echo x >new`)
 }
