@@ -2,7 +2,6 @@ package client
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/client/internal/writelog"
@@ -37,8 +36,6 @@ type inode struct {
 	asking     bool      // For those.
 	quotaNews  int       // How many answers have told of those, or left them untold.
 	writeBacks int       // How many wait to enter the log.
-	pieces     int       // Those of write() calls that have come, and have no answer yet.
-	pieceAt    time.Time // When one was last answered.
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
 	changes    writelog.Changes           // Uncommitted, oldest first. Only while the lease is ours.

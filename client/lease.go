@@ -132,7 +132,6 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	defer c.mu.Unlock()
 	resume(nil, err)
 	s.endClaim(claim)
-	delete(s.sources, n)
 	switch {
 	case s.ended:
 	case wire.Is(err, pb.Failure_FENCED):

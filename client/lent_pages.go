@@ -28,8 +28,6 @@ const (
 	fillPatience = 500 * time.Millisecond
 	// gatePatience is how long a fill waits for a reclaim. It has its page locked, for which the reclaim may be waiting in turn.
 	gatePatience = 100 * time.Millisecond
-	// stallTime without a piece is taken to mean that a write waits for the page from which it copies.
-	stallTime = 250 * time.Millisecond
 	// reclaimLimit gives the lease up in spite of pages, long before the shard would fence this client for
 	// keeping it. It counts only the time that the shard does.
 	reclaimLimit = 10 * time.Second
@@ -136,27 +134,30 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct
 			_, err = c.admitLocked(ctx)
 		case l.state == held && time.Since(began) >= gatePatience, l.state == acquiring && l.holderIsSilent && f.mayOnlyReadLocked():
 			return nil
-		case l.state == acquiring && c.holdsUpWriteLocked(n, began):
-			return nil
 		case l.state == held:
 			err = f.awaitLeaseUntilLocked(ctx, began.Add(gatePatience), nil)
 		case isClosed(giveWay):
 			err = ErrGaveWay
 		default:
 			c.watchHolderLocked(n)
-			err = f.awaitLeaseUntilLocked(ctx, time.Now().Add(stallTime/2), giveWay)
+			err = f.awaitLeaseUntilLocked(ctx, time.Time{}, giveWay)
 		}
 	}
 	return err
 }
 
-// awaitLeaseUntilLocked is awaitLeaseLocked that also ends, with no error, at a deadline or when a channel is closed.
+// awaitLeaseUntilLocked is awaitLeaseLocked that also ends, with no error, at a deadline that is not zero or when a channel is closed.
 func (f *File) awaitLeaseUntilLocked(ctx context.Context, deadline time.Time, end <-chan struct{}) error {
-	waiting, cancel := context.WithDeadline(ctx, deadline)
+	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var late <-chan time.Time
+	if !deadline.IsZero() {
+		late = time.After(time.Until(deadline))
+	}
 	go func() {
 		defer cancel()
 		select {
+		case <-late:
 		case <-end:
 		case <-waiting.Done():
 		}
@@ -181,36 +182,6 @@ func isClosed(event <-chan struct{}) bool {
 // without the lease would wait too, in its write-back, and all of the mount's later changes with it.
 func (f *File) mayOnlyReadLocked() bool {
 	return f.writtenBackAt == 0 && (!f.mappable || !f.client.locksToWriteLocked(f.process))
-}
-
-// holdsUpWriteLocked reports whether a fill must go on without the lease, since it may be the source of a write() for whose
-// lease another client waits. If that one copies the other way, neither could ever go on. See Sources.
-func (c *Client) holdsUpWriteLocked(n *inode, waitsSince time.Time) bool {
-	isKnown := c.session.sources[n]
-	if !isKnown && time.Since(waitsSince) < stallTime {
-		return false
-	}
-	for _, interest := range c.interests {
-		for _, written := range interest.inodes {
-			isStalled := written.pieces == 0 && time.Since(written.pieceAt) >= stallTime
-			if l := &written.lease; l.state == held && l.recalled && (isKnown || isStalled) && c.session.log.KeepsLease(written, true) {
-				c.session.sources[n] = true
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// Sources returns the files of which the kernel has got pages without the lease, so that a write() could copy from them.
-// The caller drops those before it answers a piece, since the program may go on to write to them.
-func (c *Client) Sources() (files []Node) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for n := range c.session.sources {
-		files = append(files, n.node)
-	}
-	return files
 }
 
 // watchHolderLocked keeps lease.holderIsSilent up to date, for as long as the present request for the lease lasts.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -72,7 +71,6 @@ func (p *PendingWrite) Try(ctx context.Context) (err error) {
 func (p *PendingWrite) arriveLocked(ctx context.Context) error {
 	f, w := p.admission.file, &p.write
 	if p.arrived = true; !w.WriteBack { // A write-back may come between two pieces of a write().
-		f.inode.pieces++
 		f.client.session.log.PieceArrived(p.piece)
 	}
 	defer p.admission.countWaiting(1)
@@ -185,7 +183,6 @@ func (p *PendingWrite) endLocked(err error) error {
 		err = f.reportLocked(err)
 	}
 	if !w.WriteBack {
-		f.inode.pieces, f.inode.pieceAt = f.inode.pieces-1, time.Now()
 		f.client.session.log.PieceAnswered(p.piece, err != nil)
 	}
 	f.client.reviewLocked(f.inode)

@@ -51,9 +51,6 @@ type session struct {
 	finished map[realm.Shard][]*pb.Mark
 	told     signal
 
-	// sources has the files that are filled without the lease for a write() that copies from them, until that comes.
-	sources map[*inode]bool
-
 	room  map[uint64]*quotaRoom // By the directory of a quota,
 	moved map[uint64]int64      // as is the sum of the changes of size, up or down, that the session has committed.
 
@@ -108,7 +105,7 @@ func (c *Client) askForSession(ctx context.Context, nonce uint64) (*pb.OpenSessi
 func (c *Client) newSessionLocked(reply *pb.OpenSessionReply, nonce uint64, started time.Time) *session {
 	s := &session{
 		id: realm.Session(reply.Session), nonce: nonce, pass: reply.Pass, readOnly: reply.ReadOnly,
-		room: map[uint64]*quotaRoom{}, moved: map[uint64]int64{}, sources: map[*inode]bool{},
+		room: map[uint64]*quotaRoom{}, moved: map[uint64]int64{},
 		claiming: make(chan struct{}, wire.MaxClaims), aliveAt: started,
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}

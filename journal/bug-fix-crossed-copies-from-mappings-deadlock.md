@@ -1,6 +1,6 @@
 # Two mounts that wrote from a mapping into each other's file waited for each other
 
-**State** Fixed.
+**State** Open.
 
 **Found by** An independent tester of the mount's fixes (a model).
 
@@ -8,9 +8,7 @@
 
 **Cause** A `write` keeps its file's lease between its pieces. The next piece's page fault waited for the lease that the other kept in the same way.
 
-**Fix** Once a write whose lease is recalled has sent no piece for 250 ms, a fill that has waited as long goes on without the lease. The mount drops those pages before it answers the piece, so the copying thread never writes to one.
+**Fix** One was undone, since [it lost mapped writes in an outage](bug-fix-outage-beside-a-copy-loses-mapped-writes.md): a fill went on without the lease after 250 ms beside a stalled write whose lease was recalled. A right one needs the shard's word that the holder waits in the same way.
 Cutting the write in two would have ended the wait too, but would let another mount's bytes between the halves with no error. Matching the fill's thread would miss hidden callers, and a page that another thread has locked.
 
-**Test** `TestWritesThatCopyFromEachOthersFilesGoOn` in `internal/lab/sim`. The reproducer says "right", with and without read leases.
-
-**Cost** Such a pair of writes takes 250 ms more. Another thread that writes to one of those pages just then gets EIO, if the other mount changes the same page.
+**Test** `TestWritesThatCopyFromEachOthersFilesGoOn` in `internal/lab/sim`. It is marked as expected to fail.

@@ -147,9 +147,6 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if !r.mappings.IsEmpty() {
-		r.dropSources()
-	}
 	r.node.runs.noteWritten(in.Offset+uint64(len(data)), basis)
 	return len(data), r.finishWrite(in, spans.Of(in.Offset, in.Offset+uint64(len(data))), written, outdated, doubtful)
 }

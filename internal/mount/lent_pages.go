@@ -94,15 +94,3 @@ func (r *request) dropUnleasedPages() {
 		}
 	}
 }
-
-// dropSources precedes the answer to a piece, whose bytes may have come from pages without the lease.
-func (r *request) dropSources() {
-	for _, id := range r.client.Sources() {
-		for _, n := range r.table.OpenNodes(id) {
-			select {
-			case <-r.beginDropping(n, spans.WholeFile):
-			case <-time.After(lockedPageLimit): // Another thread has written to one, and that write-back waits for the lease.
-			}
-		}
-	}
-}

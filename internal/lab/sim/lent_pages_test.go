@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 // mapper returns a client whose reclaims run a function, and a file of it that could be mapped for writing.
@@ -131,7 +132,36 @@ type endlessCall struct{}
 
 func (endlessCall) Progress() client.Progress { return client.UnderWay }
 
+func TestAnOutageBesideAStalledWriteLeavesNoFillWithoutTheLease(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old", "x/log", "old")
+		c, file := s.mapper("mapper", func(context.Context) {})
+		log, wanted := s.mapFile(c, "x/log"), s.mapFile(s.Connect("next"), "x/log")
+		_, err := log.Write(s.ctx, client.Write{Data: []byte("new"), More: true, Call: endlessCall{}})
+		s.must(err)
+		s.rival()
+		s.dirty("x/f", []byte("new"))
+		s.pauseFor(4*time.Second, Names(s.Stores)...)
+		waited := make(chan error, 1)
+		go func() {
+			_, err := wanted.Write(s.ctx, client.Write{Data: []byte("x")})
+			waited <- err
+		}()
+		s.must(file.BeginFill(s.ctx, nil))
+		if c.HasUnleasedPages(file.Node()) {
+			t.Error("the fill began without the lease")
+		}
+		file.EndFill()
+		_, err = log.Write(s.ctx, client.Write{Data: []byte("er"), Offset: 3, Call: endlessCall{}})
+		s.must(err, <-waited)
+	})
+}
+
 func TestWritesThatCopyFromEachOthersFilesGoOn(t *testing.T) {
+	known.Bug(t, "fix-crossed-copies-from-mappings-deadlock", testCrossedCopies)
+}
+
+func testCrossedCopies(t *testing.T) {
 	supervise(t, func(s supervised) {
 		paths := []string{"x/f", "x/g"}
 		var copiers []func()
@@ -147,9 +177,6 @@ func TestWritesThatCopyFromEachOthersFilesGoOn(t *testing.T) {
 			copiers = append(copiers, func() {
 				s.must(source.BeginFill(s.ctx, nil))
 				source.EndFill()
-				if c.HasUnleasedPages(source.Node()) && !slices.Contains(c.Sources(), source.Node()) {
-					t.Error("nobody would drop the pages that have no lease")
-				}
 				_, err := target.Write(s.ctx, client.Write{Data: []byte("er"), Offset: 3, Call: endlessCall{}})
 				s.must(err)
 			})

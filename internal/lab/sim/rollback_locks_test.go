@@ -34,3 +34,19 @@ func TestALockFollowsItsFileThroughRollbacks(t *testing.T) {
 		s.must(again.SetLock(s.ctx, unlock), open(second, "x/lock").SetLock(s.ctx, lock))
 	})
 }
+
+func TestTwoFilesThatRollbacksMadeOfOneShareNoLock(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/db", "old", "y/other", "")
+		good := s.snapshot("x", "good")
+		s.write("x/db", "new")
+		s.rollBack("x", good)
+		s.must(s.a.Rename(s.ctx, "x/db", "y/db", 0))
+		s.rollBack("x", good)
+		for _, dir := range []string{"x", "y"} {
+			file, err := s.Connect(dir).FS().Open(s.ctx, dir+"/db", os.O_RDONLY, 0)
+			s.must(err)
+			s.must(file.SetLock(s.ctx, client.Lock{Kind: client.Exclusive, End: 9, Owner: 1}))
+		}
+	})
+}

@@ -230,8 +230,8 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn, inode.Announced = 0, 0, 0, 0, nil, 0
 		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
-		if inode.LockedAs = 0; u.Level >= level.Three && u.isReplacedBy(job, from) {
-			inode.LockedAs = cmp.Or(original.LockedAs, edit.From)
+		if inode.LockedAs = 0; u.Level >= level.Three && u.replacesLockedFile(job, original) {
+			inode.LockedAs = lockedAs(original)
 		}
 		if u.Level == level.Disk5 {
 			inode.Context = nil
@@ -261,14 +261,24 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 	return steps + wire.InodeWeight(original)/(maxCommandWeight/editBudget)
 }
 
-// isReplacedBy reports whether a restore is a rollback that leaves a file no name. Its copy is then the same file to those who lock it.
-func (u *update) isReplacedBy(job *pb.Restore, file realm.Ino) bool {
-	if job.Undo == nil || file.IsDir() {
+func lockedAs(file *pb.Inode) uint64 { return cmp.Or(file.GetLockedAs(), file.GetIno()) }
+
+// replacesLockedFile reports whether a restore is a rollback that takes the last names of a snapshot's file, or of the copy that an
+// earlier one put in its place. The new copy is then the same file to those who lock it. So no two files with names share locks.
+func (u *update) replacesLockedFile(job *pb.Restore, original *pb.Inode) bool {
+	if job.Undo == nil || realm.Ino(original.Ino).IsDir() || len(original.Parents) == 0 {
 		return false
 	}
-	parents := u.Inode(file, realm.Live).GetParents()
-	return uint64(file) == job.Occupant && len(parents) == 1 ||
-		!slices.ContainsFunc(parents, func(dir uint64) bool { return !within(u.Reader, job, realm.Ino(dir), nil) })
+	inPlace := u.Entry(realm.Ino(original.Parents[0]), original.Name, realm.Live).GetIno()
+	return slices.ContainsFunc([]uint64{original.Ino, inPlace}, func(ino uint64) bool {
+		file := u.Inode(realm.Ino(ino), realm.Live)
+		return lockedAs(file) == lockedAs(original) && u.hasNamesOnlyWithin(job, file)
+	})
+}
+
+func (u *update) hasNamesOnlyWithin(job *pb.Restore, file *pb.Inode) bool {
+	return file.Ino == job.Occupant && len(file.Parents) == 1 ||
+		len(file.Parents) > 0 && !slices.ContainsFunc(file.Parents, func(dir uint64) bool { return !within(u.Reader, job, realm.Ino(dir), nil) })
 }
 
 // restoreName reports whether the directory exists.
