@@ -10,6 +10,6 @@
 
 **Fix** That rule is gone.
 
-**Test** `TestAnOutageBesideAStalledWriteLeavesNoFillWithoutTheLease` in `internal/lab/sim`.
+**Test** `TestAnOutageBesideAStalledWriteLeavesNoFillWithoutTheLease` in `internal/lab/sim`. The reproducer says "right".
 
-**Cost** Crossed copies wait for each other again.
+**Cost** Crossed copies wait for each other again. Two of 8 MiB took 46 s, with the right bytes and no fence.

@@ -10,6 +10,6 @@
 
 **Fix** Locks pass only from a file whose last names this rollback takes: the original, or an earlier copy under its name. So only one file with a name has them at a time.
 
-**Test** `TestTwoFilesThatRollbacksMadeOfOneShareNoLock` in `internal/lab/sim`.
+**Test** `TestTwoFilesThatRollbacksMadeOfOneShareNoLock` in `internal/lab/sim`. The reproducer says "right".
 
 **Cost** Two more reads for each restored file. An earlier copy that the shard does not find [passes no locks on](bug-fix-rollback-frees-a-remade-lock-file.md).
