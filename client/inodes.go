@@ -20,22 +20,22 @@ type inode struct {
 	lent               lentPages
 
 	handles    int
-	receivers  int       // The handles that were opened under a reservation.
-	writers    int       // The handles that may write.
-	fenced     int       // Those that could until a session was lost.
-	overtaken  uint64    // Writers that were opened before this position have failed. See overtake.
-	unfinished bool      // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
-	abandoning int       // The calls of File.Abandon that are under way.
-	unclosed   bool      // No writer has called close(2) since this client's last change.
-	restarts   uint64    // How often this client has emptied it.
-	marking    *error    // Where the request for a mark that is under way leaves its error.
-	mark       uint64    // The number of the mark that it has at its shard, or 0.
-	quotas     []uint64  // Those that limit its bytes, as of its lease or its last commit.
-	untold     bool      // Its last commit's answer had no room for those.
-	toldSize   uint64    // Its size when it was last told of those.
-	asking     bool      // For those.
-	quotaNews  int       // How many answers have told of those, or left them untold.
-	writeBacks int       // How many wait to enter the log.
+	receivers  int      // The handles that were opened under a reservation.
+	writers    int      // The handles that may write.
+	fenced     int      // Those that could until a session was lost.
+	overtaken  uint64   // Writers that were opened before this position have failed. See overtake.
+	unfinished bool     // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
+	abandoning int      // The calls of File.Abandon that are under way.
+	unclosed   bool     // No writer has called close(2) since this client's last change.
+	restarts   uint64   // How often this client has emptied it.
+	marking    *error   // Where the request for a mark that is under way leaves its error.
+	mark       uint64   // The number of the mark that it has at its shard, or 0.
+	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
+	untold     bool     // Its last commit's answer had no room for those.
+	toldSize   uint64   // Its size when it was last told of those.
+	asking     bool     // For those.
+	quotaNews  int      // How many answers have told of those, or left them untold.
+	writeBacks int      // How many wait to enter the log.
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
 	changes    writelog.Changes           // Uncommitted, oldest first. Only while the lease is ours.
