@@ -13,4 +13,6 @@ A shard that has just been added gets that report from the others. Waiting for e
 
 **Test** `TestAQuotaStaysFullWhileTheShardThatFilledItIsSilent` in client, for a new leader and for a new shard.
 
+The finder's script needs two crews, so it was run with `--seats 3` added.
+
 **Cost** It needs level 3. Up to four more commands a second on each shard while usage changes. With quotas, a new leader's first commits wait a second if a shard is away.

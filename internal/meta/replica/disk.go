@@ -136,7 +136,7 @@ func (d *disk) options(log *slog.Logger) *pebble.Options {
 		FormatMajorVersion:          durable.PebbleFormat,
 		ErrorIfNotExists:            d.identity.Load().Cluster != 0,
 		Logger:                      durable.Logger{Log: log},
-		MaxOpenFiles:                min(1000, lobby.Descriptors()/16), // Connections leave a sixth.
+		MaxOpenFiles:                min(1000, lobby.Descriptors()/16), // Connections leave an eighth.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{

@@ -24,8 +24,8 @@ var errLongHandshake = errors.New("its handshake is too long")
 // shareDescriptors leaves a third of them for the disk and for other servers. It precedes the first connection.
 func (s *server) shareDescriptors(limit int) {
 	s.lobby.Size = min(maxStrangers, limit/8)
-	// Servers and administrators, as all callers are without TLS, must still leave the disk a sixth.
-	s.maxCallers = int64(limit*5/6 - s.lobby.Size)
+	// Servers and administrators, as all callers are without TLS, must still leave the disk an eighth. Strangers only pass through.
+	s.maxCallers = int64(limit * 7 / 8)
 	clients := limit*2/3 - s.lobby.Size - lobby.HTTPSize(limit)
 	// The part of the clients' pool for which there are no descriptors counts as taken.
 	s.budget.used[clientConnections] = max(0, poolSizes[clientConnections].total-clients*connectionMemory)

@@ -119,7 +119,7 @@ func TestCallersWithoutTLSLeaveDescriptorsForTheDisk(t *testing.T) {
 			served++
 		}
 	}
-	if served > descriptors*5/6 || served < descriptors*2/3 {
+	if served > descriptors*7/8 || served < descriptors*5/6 {
 		t.Errorf("callers have %d descriptors of %d", served, descriptors)
 	}
 }
