@@ -451,7 +451,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Frames that are published by hard links mix nothing](bug-fix-linked-frames-hide-a-mixed-take.md) | Fixed |
 | [A pass with gaps passes for temporary files](bug-fix-pass-taken-for-temporary-files.md) | Fixed |
 | [A `sync` of half a second take onto the first makes it safe](bug-fix-sync-hides-a-mixed-take.md) | Fixed |
-| [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Open |
+| [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Partly fixed |
 | [The remains of a snapshot gave another file's bytes under a path](bug-fix-remains-serve-another-files-bytes.md) | Fixed |
 | [In a half-upgraded cluster, remains gave older bytes with no error](bug-fix-half-upgraded-remains-serve-older-bytes.md) | Fixed |
 
@@ -567,7 +567,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Fixed |
 | [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Fixed |
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Fixed |
-| [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
+| [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Partly fixed |
 | [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
 | [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Fixed |
 | [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Fixed |
@@ -744,18 +744,12 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
-| [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Open |
-| [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Open |
-| [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Fixed |
 | [The last founder could not refill itself once the other two had been replaced](bug-raft-last-founder-cannot-refill.md) | Fixed |
-| [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Open |
 | [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Fixed |
 | [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Fixed |
 | [Servers stopped when they ran out of descriptors](bug-servers-stop-when-out-of-descriptors.md) | Fixed |
 | [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Partly fixed |
-| [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Open |
-| [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Open |
 | [A hung task that is killed after its retry on the same mount spoils the frame](bug-fix-killed-task-spoils-its-retry.md) | Fixed |
 | [A frame that was removed before its sequence was complete mixes it](bug-fix-missing-frame-is-called-mixed.md) | Fixed |
 | [`--when-complete` waits for a directory whose frames were moved](bug-fix-when-complete-waits-for-a-safe-shot.md) | Fixed |

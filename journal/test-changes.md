@@ -1143,3 +1143,19 @@ Three cases of `TestWritesInAContainer` expected ESTALE for it, and now expect E
 ## A remount beside a large write
 
 A case of `TestRemount` remounted twice beside a busy writer, and passed even when the mount ended writes by force. Its write now stalls half way, and the remount must wait with nothing committed.
+
+## Tests that the fixes of level 3 changed
+
+Each was read by an independent tester (a model) that had not written the change.
+
+| Test | Its second reader |
+|---|---|
+| The torture's judge allows remains | As strict for confirmed snapshots. Nothing there checks the bytes of remains. |
+| `TestRunbookABetterDiskOutlastsASpare`, `killed-writer.sh` | As strict. The case of a seat that was given away now has a test of its own. |
+| `TestNonsense` sends a forwarded write without bytes beside its loop | A new field had shifted seed 3 into that wait, and so into a fence. It keeps its assertions, but that write's order no longer follows from the seed. The read after it was put back into the loop. |
+| `TestASilentStoreDoesNotSpeakForLackOfRoom` | It demanded a false ENOSPC. Its successor keeps the assertions. |
+| `TestWritesThatQueueForRoomAreRefusedAsSoonAsOneAlone` fills the cluster first | It keeps its limits, but **the old test was not clearly wrong**. That demanded ENOSPC after 90 s with ample room only reserved, which is [the bug](bug-no-space-with-room-free.md) that was fixed. Such a write now waits without bound. |
+| The tests of coding and site caches count descriptions and attestations | Still exact, but `checkRatio` is slightly looser. A case with a backup had been dropped, and is back. |
+| Tests with over five founders ask for three seats | As strict, but random faults hardly reach the new default. A directory that remembers no seats has a test again. |
+
+No second reader has seen the removal of tests whose fixes were undone, or the marks that came back with those.
