@@ -23,5 +23,22 @@ Saves seem 10 to 20% slower, but every new median except that of the longest sav
 
 The counts are steadier. Unpinned tasks make as many requests and calls as before. A warm pinned task makes 592 requests for 568, and 77 calls to servers for 39.
 
+The same was repeated at a18ff5aa, which also has the fixes of quotas and crews:
+
+| | Mode | ced2b657 | a18ff5aa | Ratio of medians |
+|---|---|--:|--:|--:|
+| The main job's p99 | Leases | 36, 39, 35 | 47, 47, 43 | 1.32 |
+| | Default | 62, 51, 52 | 57, 66, 65 | 1.24 |
+| Its longest save | Leases | 47, 58, 58 | 74, 78, 58 | 1.27 |
+| | Default | 73, 77, 65 | 99, 111, 84 | 1.34 |
+| A first task | Leases | 570, 573, 502 | 668, 544, 535 | 0.95 |
+| | Default | 1,476, 1,250, 1,331 | 1,253, 1,348, 1,456 | 1.01 |
+| | Pinned | 171, 155, 158 | 165, 148, 166 | 1.04 |
+| A third task | Leases | 417, 447, 433 | 419, 485, 461 | 1.06 |
+| | Default | 1,301, 1,185, 1,320 | 1,248, 1,272, 1,201 | 0.96 |
+| | Pinned | 53, 37, 39 | 45, 53, 47 | 1.19 |
+
+There the saves are slower beyond the old runs' range. We have not found which fix costs that.
+
 The largest costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
 The fixes were not timed one by one. Each bug's file has its other costs.
