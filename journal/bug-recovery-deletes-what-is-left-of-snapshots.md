@@ -42,7 +42,7 @@ To keep more takes another copy of the metadata, which is what a larger crew or 
 A hold that was released in the lost time may come back. So may a deleted snapshot, as remains with files that give EIO, if the old disks are from before an earlier recovery.
 Each group keeps for good the sequence of every snapshot that a recovery found deleted. `status` goes through the names of all snapshots until the recovery is accepted.
 
-**What is left** A lost directory shows its older names. If one was given to another directory in the lost time, and that one's shard has kept its part, the name leads to the directory that had it before.
+**What is left** A lost directory [shows its older names](bug-remains-show-older-directories.md).
 If a timeline on old disks gives a sequence to a second snapshot before it is noticed, only the first is kept.
 
 **Its tester** found five bugs, four of them made by this fix: the journal's `bug-fix-*remains*`. In 12 random runs with old and then right disks, whole snapshots never changed, remains became whole again, and no deleted snapshot came back.

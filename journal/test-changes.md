@@ -1159,3 +1159,24 @@ Each was read by an independent tester (a model) that had not written the change
 | Tests with over five founders ask for three seats | As strict, but random faults hardly reach the new default. A directory that remembers no seats has a test again. |
 
 No second reader has seen the removal of tests whose fixes were undone, or the marks that came back with those.
+
+Fifteen tests and nine planted bugs went with `--kernel-cache`, and five tests have successors under other names. Two were lost by mistake.
+`TestAProgramIsReadPastTheKernelsPages` is back as it was, and the cases of `TestAPassThatARollbackRemovedIsNotMissedLater` are in the verdict's property test.
+
+## A stricter judge
+
+An independent reviewer (a model) made up five records that broke a promise and passed. Each is now a story in `judge_test.go`, which the old judge passes.
+
+| It excused | Now |
+|---|---|
+| Zeros beyond a file's least size, even if it only grew | Only zeros that some state had, for shrinking files too. |
+| Any wait while servers were faulted in turn, within 10 s | Two must be away at once. One with an empty or old disk is still away for those 10 s. |
+| Any wait of a writer that shares files | Only calls on a file's contents, and only while another mount is faulted. For one that is silent or was killed, that ends when it has to be fenced. |
+| EIO for 10 s after the last error, so up to about 23 s after a fence | 10 s after the fault, unless further faults follow within that time. |
+| ENOSPC, and any wait, while any one disk was full | Two stores must be full at once. |
+
+The stories that let one full store excuse ENOSPC now fill two. Five records of real runs, with 172 faults, pass both judges.
+A wait for a lock still has no limit, since no order among its waiters is promised.
+
+The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).
+It still passes remains in which every file gives an error: only the directed tests demand that a kept part can be read.

@@ -117,13 +117,13 @@ func fullDisk(b blow) {
 }
 
 func emptyDisk(b blow) {
-	defer b.begin("empty disk of %s")()
+	defer b.begin(history.EmptyPrefix + " of %s")()
 	b.offline(b.disks.wipe)
 }
 
 // oldDisk goes back a few seconds, or to a copy from an earlier round.
 func oldDisk(b blow) {
-	defer b.begin("old disk of %s")()
+	defer b.begin(history.OldPrefix + " of %s")()
 	if b.saveDisk() {
 		b.wait()
 	}

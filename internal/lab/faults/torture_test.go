@@ -42,6 +42,15 @@ func tortureWith(t *testing.T, program string, flags ...string) history.Report {
 	return report
 }
 
+func wantChecked(t *testing.T, report history.Report, all ...string) {
+	t.Helper()
+	for _, what := range all {
+		if report.Checked[what] == 0 {
+			t.Errorf("there were no %s", what)
+		}
+	}
+}
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	report := torture(t, "--duration", "40s")
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
@@ -50,14 +59,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if report.Checked[history.CheckedFullRollbacks] < 3 {
 		t.Error("too few full stages were rolled back")
 	}
-	for _, what := range []string{
+	wantChecked(t, report,
 		history.CheckedRefusals, history.CheckedScheduled, history.CheckedOpenFrames, history.CheckedLinks,
-		history.CheckedMappings, history.CheckedChildren, history.CheckedLookups, history.CheckedAfterQuiet, history.CheckedVia(history.ViaUser),
-	} {
-		if report.Checked[what] == 0 {
-			t.Errorf("there were no %s", what)
-		}
-	}
+		history.CheckedMappings, history.CheckedChildren, history.CheckedLookups, history.CheckedAfterQuiet, history.CheckedVia(history.ViaUser))
 }
 
 func TestWritersThatWakeAfterAFence(t *testing.T) {

@@ -112,10 +112,3 @@ func (j *judge) judgeHeldFailure(e *Event, opened Time) {
 	}
 	j.judgeFailure(&held)
 }
-
-// judgeDelayBeside checks the delay of a call that may have to wait while a certain mount is faulted.
-func (j *judge) judgeDelayBeside(e *Event, mount string) {
-	if e.End < never && !j.faults.afflicted[mount].settled().touches(e.Start, e.End) {
-		j.judgeDelay(e)
-	}
-}

@@ -55,7 +55,7 @@ const (
 	CheckedSnapshots   = "snapshots"
 	checkedReviews     = "readings of snapshots"
 	checkedElsewhere   = "snapshots read on several mounts"
-	checkedDespite     = "snapshots made while only other clients were faulted"
+	CheckedDespite     = "snapshots made while only other clients were faulted"
 	checkedCalls       = "calls by writers"
 	CheckedChildren    = "children that closed an inherited descriptor"
 	checkedPeeks       = "readings of live files"

@@ -198,11 +198,11 @@ var areaStories = []tale{
 		s.onMapping(Event{Kind: Store, Handle: 1, Length: 1, Mount: "mount.0", Err: BusError})
 	}},
 	{Errors, "a store gets SIGBUS from a full disk", func(s *story, bad bool) {
-		s.fault(FullPrefix, 3, "store.0")
+		s.fault(FullPrefix, 3, "store.0", "store.1")
 		s.onMapping(Event{Kind: Store, Handle: 1, Length: 1, Err: either(bad, BusError, "")})
 	}},
 	{Errors, "a pwrite gets ENOSPC long after the disk was full", func(s *story, bad bool) {
-		s.fault(FullPrefix, 3, "store.0")
+		s.fault(FullPrefix, 3, "store.0", "store.1")
 		s.onMapping(Event{Kind: Store, Handle: 1, Length: 1})
 		s.now += 20 * second
 		s.onMapping(Event{Kind: either(bad, Patch, Confirm), Handle: 1, Offset: 1, Length: 1, Err: errnoNoSpace})

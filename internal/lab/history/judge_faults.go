@@ -18,6 +18,9 @@ const (
 	LongMetaCut   = "cut mount from the metas over 30 s"
 	OperatorFence = "fence of a mount by an operator"
 	FullPrefix    = "full disk"
+	// After these a server is still away while it settles, since it has to catch up.
+	EmptyPrefix = "empty disk"
+	OldPrefix   = "old disk"
 	// ForcedRecovery makes the cluster refuse the ids of earlier rollbacks.
 	ForcedRecovery = "forced recovery of a crew"
 	// RollingPrefix starts the name of a fault without Nodes, which so excuses
@@ -39,23 +42,19 @@ const (
 	mustFenceAfter = fenceAfter + 6*time.Second
 	// settle is how long a node may need to get over a fault that has ended.
 	settle = 10 * time.Second
-	// calmLimit is the longest that a call may take while at most other clients
-	// are faulted. It is far above the usual time, and far below fenceAfter.
-	calmLimit = 5 * time.Second
-	// minorityLimit is the longest while one meta and one store are faulted too.
-	minorityLimit = 20 * time.Second
 )
 
 // faults tells when what may go wrong. All spans are merged.
 type faults struct {
-	metas, servers spans // Some meta, or some server, is faulted or settling.
-	outages        spans // Two metas are, or two stores.
-	full           spans
+	metas, servers spans            // Some meta, or some server, is faulted or settling.
+	outages        spans            // Two metas or two stores are away at once, or settling from that.
+	full           spans            // Two stores are full at once, or settling from that.
 	rolled         map[string]spans // By server: it is restarting in its turn.
 	silences       []*Event         // The faults after which a mount has to be fenced.
 	// By node:
 	afflicted map[string]spans // It is faulted.
 	killed    map[string]spans
+	holding   map[string]spans // It may keep others from writing its files.
 	dying     map[string]spans // It has been sent SIGKILL, and some of its threads are left.
 	fenced    map[string]spans // It may be fenced, and have yet to recover.
 	// By mount, on first use:
@@ -64,9 +63,10 @@ type faults struct {
 
 func newFaults(events []*Event, skew time.Duration) *faults {
 	f := &faults{
-		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{},
+		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{}, holding: map[string]spans{},
 		dying: map[string]spans{}, rolled: map[string]spans{}, notCalm: map[string]spans{}, notMinor: map[string]spans{},
 	}
+	away, full := map[string]spans{}, map[string]spans{}
 	for _, e := range events {
 		during := span{e.Start.add(-skew), e.End.add(skew)}
 		if e.Kind == Death {
@@ -77,37 +77,59 @@ func newFaults(events []*Event, skew time.Duration) *faults {
 		}
 		for _, node := range e.Nodes {
 			f.afflicted[node] = append(f.afflicted[node], during)
-			if e.Name == KillMount || e.Name == KillAll || e.Name == PowerCutAll {
+			away[node] = append(away[node], during)
+			switch {
+			case kills(e):
 				f.killed[node] = append(f.killed[node], during)
+			case strings.HasPrefix(e.Name, FullPrefix):
+				full[node] = append(full[node], during)
+			case strings.HasPrefix(e.Name, EmptyPrefix) || strings.HasPrefix(e.Name, OldPrefix):
+				away[node] = append(away[node], spans{during}.settled()...)
 			}
 		}
-		if strings.HasPrefix(e.Name, FullPrefix) {
-			f.full = append(f.full, during)
-		} else if strings.HasPrefix(e.Name, RollingPrefix) {
+		if strings.HasPrefix(e.Name, RollingPrefix) {
 			f.rolled[e.Detail] = append(f.rolled[e.Detail], during)
 		} else if e.Name == LongPause || e.Name == LongCut || e.Name == LongMetaCut {
 			f.silences = append(f.silences, e)
 		}
 	}
-	f.full = f.full.settled()
+	f.full = twoAtOnce(full, storePrefix).settled()
+	f.outages = slices.Concat(twoAtOnce(away, metaPrefix), twoAtOnce(away, storePrefix)).settled()
 	for node, all := range f.afflicted {
 		f.killed[node] = f.killed[node].settled()
-		role, _, _ := strings.Cut(node, ".")
-		if role += "."; role != metaPrefix && role != storePrefix {
-			f.fenced[node] = fences(node, all, events)
-			continue
+		if isServer(node) {
+			f.servers = append(f.servers, all.settled()...).merged(0)
 		}
-		f.servers = append(f.servers, all.settled()...).merged(0)
-		if role == metaPrefix {
+		if strings.HasPrefix(node, metaPrefix) {
 			f.metas = append(f.metas, all.settled()...).merged(0)
 		}
-		for other, theirs := range f.afflicted {
-			if other != node && strings.HasPrefix(other, role) {
-				f.outages = append(f.outages, all.settled().intersect(theirs.settled())...).merged(0)
-			}
+	}
+	for node := range f.afflicted {
+		if !isServer(node) {
+			f.fenced[node], f.holding[node] = f.fences(node, events), f.holds(node, events, skew)
 		}
 	}
 	return f
+}
+
+func kills(fault *Event) bool {
+	return fault.Name == KillMount || fault.Name == KillAll || fault.Name == PowerCutAll
+}
+
+func isServer(node string) bool {
+	return strings.HasPrefix(node, metaPrefix) || strings.HasPrefix(node, storePrefix)
+}
+
+// twoAtOnce returns where the spans of two servers of a role overlap.
+func twoAtOnce(byNode map[string]spans, role string) (both spans) {
+	for one, its := range byNode {
+		for other, theirs := range byNode {
+			if one < other && strings.HasPrefix(one, role) && strings.HasPrefix(other, role) {
+				both = append(both, its.intersect(theirs)...)
+			}
+		}
+	}
+	return both
 }
 
 func (s spans) settled() spans {
@@ -118,22 +140,38 @@ func (s spans) settled() spans {
 	return out.merged(0)
 }
 
-// fences returns when a mount may refuse calls because it was fenced: from 30
-// seconds into a fault, or from an operator's command, until the calls that were held up have had their errors.
-func fences(mount string, afflicted spans, events []*Event) spans {
+// fences returns when a mount may refuse calls because it was fenced: from 30 seconds
+// into a fault, or from an operator's command, until that has settled.
+func (f *faults) fences(mount string, events []*Event) spans {
 	var out spans
-	for _, fault := range afflicted.merged(fenceAfter - mayFenceAfter) {
-		if fault.length() < mayFenceAfter {
-			continue
+	for _, fault := range f.afflicted[mount].merged(fenceAfter - mayFenceAfter) {
+		if fault.length() >= mayFenceAfter {
+			out = append(out, span{fault.from.add(mayFenceAfter), fault.to})
 		}
-		out = append(out, span{fault.from.add(mayFenceAfter), max(fault.to, lastError(mount, fault.to.add(settle), events))})
 	}
 	for _, e := range events {
 		if e.Kind == Fault && e.Name == OperatorFence && slices.Contains(e.Nodes, mount) {
-			out = append(out, span{e.Start, max(e.End, lastError(mount, e.End.add(settle), events))})
+			out = append(out, span{e.Start, e.End})
+		}
+	}
+	// Only further faults, each before the last has settled, can keep the news from the mount.
+	for _, chain := range slices.Concat(f.afflicted[mount], f.faultsOfServers()).merged(settle) {
+		for i, fence := range out {
+			if chain.from <= fence.to.add(settle) && chain.to > fence.to {
+				out[i].to = max(fence.to, min(chain.to, lastError(mount, fence.to.add(settle), events)))
+			}
 		}
 	}
 	return out.settled()
+}
+
+func (f *faults) faultsOfServers() (all spans) {
+	for node, its := range f.afflicted {
+		if isServer(node) {
+			all = append(all, its...)
+		}
+	}
+	return all
 }
 
 // lastError returns when the last of a mount's calls failed that had begun by some time.
@@ -198,53 +236,6 @@ func (j *judge) judgeError(e *Event) {
 		ids = cmp.Or(ids, promisesOfRules()[promise]) + " " + e.Promise
 	}
 	j.breached(breach{rule: promise, ids: ids}, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
-}
-
-// troubles returns when calmLimit does not bind a mount, and when minorityLimit does not.
-func (f *faults) troubles(mount string) (notCalm, notMinor spans) {
-	if _, ok := f.notCalm[mount]; !ok {
-		own := f.afflicted[mount].settled()
-		f.notCalm[mount] = slices.Concat(own, f.servers).merged(0)
-		f.notMinor[mount] = slices.Concat(own, f.outages, f.full).merged(0)
-	}
-	return f.notCalm[mount], f.notMinor[mount]
-}
-
-// judgeDelay checks that nobody waits for a faulted client, nor long for a
-// minority of the servers.
-func (j *judge) judgeDelay(e *Event) {
-	f := j.faults
-	if w := j.byName[e.Who]; j.UnknownFaults || w != nil && j.mayWait(w, e) || e.Kind == Increment {
-		return
-	}
-	notCalm, notMinor := f.troubles(e.Mount)
-	took := span{e.Start, e.End}.length()
-	if e.Kind != Snapshot && took <= calmLimit {
-		return
-	}
-	others := false
-	for node, all := range f.afflicted {
-		others = others || node != e.Mount && all.touches(e.Start, e.End)
-	}
-	if e.Kind == Snapshot && others && !notCalm.touches(e.Start, e.End) {
-		j.report.Checked[checkedDespite]++
-		j.report.SlowestSnapshot = max(j.report.SlowestSnapshot, took)
-	}
-	if calm := notCalm.longestGap(e.Start, e.End); calm > calmLimit {
-		promise := Progress
-		if others {
-			promise = "P5"
-		}
-		ids := "Y2"
-		if e.Kind == Snapshot && others {
-			ids = "B6 Y2"
-		} else if e.Kind == Snapshot {
-			ids = "B8 Y2"
-		}
-		j.breached(breach{promise, ids, e.Kind}, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
-	} else if minor := notMinor.longestGap(e.Start, e.End); minor > minorityLimit {
-		j.breached(breach{Progress, "Y1 O3", e.Kind}, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
-	}
 }
 
 // judgeFences checks that a write which a mount had accepted before a long

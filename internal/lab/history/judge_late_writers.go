@@ -37,10 +37,10 @@ func (j *judge) judgeLateWriter(events []*Event) {
 		switch e.Kind {
 		case Resume:
 			j.judgeHeldFailure(e, events[0].Start)
-			j.judgeDelayBeside(e, renderer(events))
+			j.judgeDelay(e, renderer(events))
 		case Render:
 			j.judgeFailure(e)
-			j.judgeDelayBeside(e, events[0].Mount) // It waits until a silent mount is fenced.
+			j.judgeDelay(e, events[0].Mount) // It waits until a silent mount is fenced.
 		default:
 			j.judgeOutcome(e)
 		}

@@ -39,8 +39,7 @@ func (j *judge) judgePeek(e *Event) {
 
 // pieced reports whether a reader can have got these contents from a file that
 // went through these states meanwhile. Reading takes several calls, so each
-// cell may come from another state, and the kernel fills in zeros where the
-// file has shrunk. With only one state, the contents must be just that.
+// cell may come from another state. With only one state, the contents must be just that.
 func pieced(got runs, states []state) bool {
 	least, most := states[0].runs.size(), 0
 	for _, s := range states {
@@ -53,9 +52,6 @@ func pieced(got runs, states []state) bool {
 	for _, want := range got {
 		for at < want.end {
 			reach := at
-			if want.call == 0 && at >= least {
-				reach = want.end
-			}
 			for _, s := range states {
 				i := slices.IndexFunc(s.runs, func(r run) bool { return r.end > at })
 				if i >= 0 && s.runs[i].call == want.call {

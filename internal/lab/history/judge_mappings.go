@@ -36,7 +36,7 @@ func (j *judge) judgeMappings(events []*Event) {
 			j.judgeFailure(e)
 		}
 		// A page fault on a paused mount stalls the whole process, and so its calls on other mounts too.
-		j.judgeDelayBeside(e, events[0].Mount)
+		j.judgeDelay(e, events[0].Mount)
 		if e.Kind == Lanes && e.succeeded() {
 			j.report.Checked[CheckedMappings]++
 			j.judgeLanes(events, e)

@@ -7,23 +7,6 @@ import "slices"
 
 func processOf(e *Event) process { return process{e.Mount, e.Epoch} }
 
-// mayWait reports whether a writer's call is free of the limits on delay. A roamer
-// may have to wait to write a file that it wrote last through a mount that is faulted now.
-func (j *judge) mayWait(w *writer, e *Event) bool {
-	if !w.followed {
-		return w.shares
-	}
-	if !slices.Contains([]Kind{Open, Rewrite, Write, Truncate, Fsync, Close}, e.Kind) {
-		return false
-	}
-	for _, p := range w.processes() {
-		if p.mount != e.Mount && j.faults.afflicted[p.mount].settled().touches(e.Start, e.End) {
-			return true
-		}
-	}
-	return false
-}
-
 // processes returns those whose order the writer's calls say something of.
 func (w *writer) processes() (all []process) {
 	if !w.roams {

@@ -80,7 +80,7 @@ var soloStories = []tale{
 		s.onSolo(Event{Kind: Delete, Path: ".", Name: "s", Err: "ENOENT"})
 	}},
 	{Errors, "a full cluster loses what it had accepted", func(s *story, bad bool) {
-		s.fault(FullPrefix, 60, "store.0")
+		s.fault(FullPrefix, 60, "store.0", "store.1")
 		s.soloFile("a.f", 1)
 		s.alone(Event{Kind: Write, Handle: 1, Length: 20}).Err = errnoNoSpace
 		s.alone(Event{Kind: Close, Handle: 1}).Err = either(bad, "EIO", "")
@@ -124,15 +124,6 @@ func (s *story) roamed() {
 }
 
 var roamerStories = []tale{
-	{Progress, "it waits for nothing", func(s *story, bad bool) {
-		s.roamed()
-		s.stall(s.call("c", Event{Kind: Mkdir, Path: "c.d"}), either[Time](bad, 5, 4))
-	}},
-	{"P5", "it waits for a faulted mount, and not to write", func(s *story, bad bool) {
-		s.roamed()
-		s.fault("pause mount", 20, "mount.0")
-		s.stall(s.call("c", either(bad, Event{Kind: Mkdir, Path: "c.d"}, Event{Kind: Open, Path: "c.f2", Handle: 3})), 10)
-	}},
 	{"P1", "the mount that asks leaves out its write", func(s *story, bad bool) {
 		s.roamed()
 		s.write("c", 2, 10).Mount = "mount.0"
@@ -170,4 +161,21 @@ func TestRoamersAreFollowedOnRequest(t *testing.T) {
 			}
 		}
 	}
+}
+
+var roamerDelays = []tale{
+	{Progress, "it waits for nothing", func(s *story, bad bool) {
+		s.roamed()
+		s.stall(s.call("c", Event{Kind: Mkdir, Path: "c.d"}), either[Time](bad, 5, 4))
+	}},
+	{"P5", "it waits for a faulted mount, and not to write", func(s *story, bad bool) {
+		s.roamed()
+		s.fault("pause mount", 20, "mount.0")
+		s.stall(s.call("c", either(bad, Event{Kind: Mkdir, Path: "c.d"}, Event{Kind: Open, Path: "c.f2", Handle: 3})), 10)
+	}},
+}
+
+func TestRoamersHaveTimeLimitsWhetherFollowedOrNot(t *testing.T) {
+	tellTwice(t, roamerDelays)
+	tellTwiceWith(t, roamerDelays, Options{Roamers: true})
 }

@@ -157,12 +157,12 @@ var stageStories = []struct {
 		s.rollBack("shot")
 	}},
 	{Restores, "a clone reports failure and happens", func(s *story, bad bool) {
-		s.fault(FullPrefix, 3, "store.0")
+		s.fault(FullPrefix, 3, "store.0", "store.1")
 		s.step(Event{Kind: Clone, Path: "shot/f", Name: "old", To: "f"}).Err = errnoNoSpace
 		s.survey("", newShot+either(bad, " f=4<1", ""))
 	}},
 	{Restores, "a rollback reports failure and happens", func(s *story, bad bool) {
-		s.fault(FullPrefix, 3, "store.0")
+		s.fault(FullPrefix, 3, "store.0", "store.1")
 		s.rollBack("shot").Err = errnoNoSpace
 		s.survey("", either(bad, oldShot, newShot))
 	}},

@@ -193,7 +193,7 @@ var stories = []tale{
 		s.shot("a.f1=2<" + either(bad, "65536", "131072"))
 	}},
 	{"P2", "a short write that ends elsewhere than its count says", func(s *story, bad bool) {
-		s.fault(FullPrefix, 60, "store.0")
+		s.fault(FullPrefix, 60, "store.0", "store.1")
 		s.open("a", 1)
 		write := s.write("a", 1, 2*mebibyteCells)
 		write.Err, write.Taken = ShortWrite, 32512 // A mount takes 508 KiB at a time.
@@ -376,13 +376,59 @@ var stories = []tale{
 		s.write("a", 1, 1).Err = "ESTALE"
 	}},
 	{Errors, "no space on a disk that has some", func(s *story, bad bool) {
-		s.fault(either(bad, "pause store", FullPrefix), 5, "store.0")
+		s.fault(either(bad, "pause store", FullPrefix), 5, "store.0", "store.1")
 		s.open("a", 1).Err = "ENOSPC"
 	}},
 	{Progress, "one dead store stalls a writer", func(s *story, bad bool) {
 		s.fault("kill store", 40, "store.0")
 		s.fault("kill", 40, either(bad, "meta.0", "store.1"))
 		s.stall(s.open("a", 1), 30)
+	}},
+	{Errors, "errors go on after a fence, each before the last has settled", func(s *story, bad bool) {
+		s.fault(LongPause, 45, "mount.0")
+		s.now += 52 * second
+		s.open("a", 1).Err = "EIO"
+		s.now += 5 * second
+		s.open("b", 1).Err = either(bad, "EIO", "")
+	}},
+	{Errors, "no space because one meta and one store are full", func(s *story, bad bool) {
+		s.fault(FullPrefix, 5, "store.0")
+		s.fault(FullPrefix, 5, either(bad, "meta.0", "store.1"))
+		s.open("a", 1).Err = "ENOSPC"
+	}},
+	{Progress, "one full meta stalls a writer", func(s *story, bad bool) {
+		s.fault(FullPrefix, 40, "meta.0")
+		s.stall(s.open("a", 1), either[Time](bad, 30, 15))
+	}},
+	{Progress, "metas that are killed in turn stall a snapshot", func(s *story, bad bool) {
+		request := s.snapshot("s")
+		for i := range 20 {
+			s.fault("kill meta", either[Time](bad, 2, 7), fmt.Sprint("meta.", i%3))
+			s.now += 6 * second
+		}
+		request.End = s.now
+	}},
+	{Progress, "a writer of a shared log waits with no fault", func(s *story, bad bool) {
+		s.stall(s.call("a", Event{Kind: OpenLog, Handle: 1, Path: LogName}), either[Time](bad, 6, 3))
+	}},
+	{"P5", "a writer of a shared log waits for a paused client to make a directory", func(s *story, bad bool) {
+		s.fault("pause mount", 25, "mount.1")
+		s.stall(s.call("a", Event{Kind: OpenLog, Handle: 1, Path: LogName}), 10)
+		s.stall(s.call("a", Event{Kind: Mkdir, Path: "a.d0"}), either[Time](bad, 10, 0))
+	}},
+	{"P5", "the next writer waits beyond the fence", func(s *story, bad bool) {
+		s.fault(LongPause, 60, "mount.1")
+		s.stall(s.call("a", Event{Kind: OpenLog, Handle: 1, Path: LogName}), either[Time](bad, 45, 35))
+	}},
+	{CloseToOpen, "a file that only grows shows zeros", func(s *story, bad bool) {
+		s.saved("a")
+		s.write("a", 1, 20)
+		s.peek("a.f1", either(bad, "2<10 0<20", "2<10 4<20"))
+	}},
+	{CloseToOpen, "a file that shrinks shows zeros", func(s *story, bad bool) {
+		s.saved("a")
+		s.call("a", Event{Kind: Truncate, Handle: 1, Length: 4})
+		s.peek("a.f1", either(bad, "2<4 0<10", "2<10"))
 	}},
 	{CloseToOpen, "an open sees less than the last close", func(s *story, bad bool) {
 		s.saved("a")
@@ -439,13 +485,15 @@ func broken(t *testing.T, events []*Event, options Options) (promises []string) 
 
 func TestJudge(t *testing.T) { tellTwice(t, stories) }
 
-func tellTwice(t *testing.T, all []tale) {
+func tellTwice(t *testing.T, all []tale) { tellTwiceWith(t, all, Options{}) }
+
+func tellTwiceWith(t *testing.T, all []tale, options Options) {
 	for _, c := range all {
 		for _, bad := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/%s/bad=%v", c.promise, c.name, bad), func(t *testing.T) {
 				s := &story{calls: map[string]int{}}
 				c.tell(s, bad)
-				if got, want := broken(t, s.events, Options{}), either(bad, []string{c.promise}, nil); !slices.Equal(got, want) {
+				if got, want := broken(t, s.events, options), either(bad, []string{c.promise}, nil); !slices.Equal(got, want) {
 					t.Errorf("broken: %v, want %v", got, want)
 				}
 			})

@@ -65,7 +65,7 @@ func evidence() map[string]string {
 	return map[string]string{
 		CheckedSnapshots:   "B1 B2 B3 B8 B9 B10 B12 S1 S2 S3 S14 S18 S27 S28 S29 A2 A4 A9 Y4",
 		checkedElsewhere:   "B4",
-		checkedDespite:     "B6 Y2",
+		CheckedDespite:     "B6 Y2",
 		checkedPeeks:       "S11 Y7",
 		checkedAudits:      "B14",
 		CheckedEmptied:     "A3 Y5 Y6",

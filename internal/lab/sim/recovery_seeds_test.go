@@ -299,29 +299,57 @@ func (s *studio) checkSnapshots(ctx context.Context, c *client.Client, live *wal
 	})
 }
 
-// checkRemains follows only the paths that the snapshot had. Each must give what it did, or fail, and none may pass for absent.
+// checkRemains follows the paths that the snapshot had. Each must give what it did, or fail, and none may pass for absent.
 func (s *studio) checkRemains(ctx context.Context, c *client.Client, top client.Node) error {
 	for p, want := range s.shown[top.Snapshot] {
-		if want == aDirectory {
-			continue
-		}
 		node, got, err := top, "", error(nil)
-		for name := range strings.SplitSeq(p[1:], "/") {
+		for name := range strings.FieldsFuncSeq(p, func(r rune) bool { return r == '/' }) {
 			var attr client.Attr
 			if attr, err = c.Lookup(ctx, client.Place{Dir: node, Name: name}); err != nil {
 				break
 			}
 			node = attr.Node
 		}
-		if err == nil {
+		if err == nil && want == aDirectory {
+			got, err = aDirectory, s.checkRemainingNames(ctx, c, node, p)
+		} else if err == nil {
 			got, err = readNode(ctx, c, node)
 		}
 		switch {
 		case err == nil && got == want:
-			s.count("files read from remains", 1)
+			s.count("paths read from remains", 1)
 		case !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ESTALE) && got != unreadable:
 			return errors.Join(err, fmt.Errorf("P3: %s in snapshot %d was %q, and now is %q", p, top.Snapshot, want, got))
 		}
+	}
+	return nil
+}
+
+// checkRemainingNames demands that a listing has no file that the snapshot lacked, and ends well only if it is exact.
+// TestRemainsHaveNoDirectoryThatTheSnapshotLacked has the directories of one that ends in an error.
+func (s *studio) checkRemainingNames(ctx context.Context, c *client.Client, dir client.Node, at string) error {
+	left := maps.Clone(s.shown[dir.Snapshot])
+	maps.DeleteFunc(left, func(p, _ string) bool { return p == at || path.Dir(p) != at })
+	var extra []string
+	for after, more := "", true; more; {
+		page, err := c.List(ctx, dir, after, 0, false)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			p := path.Join(at, entry.Name)
+			if _, ok := left[p]; !ok && !entry.Node.IsDir() {
+				return fmt.Errorf("it lists %s", p)
+			} else if !ok {
+				extra = append(extra, p)
+			}
+			delete(left, p)
+			after = entry.Name
+		}
+		more = page.More
+	}
+	if len(left)+len(extra) > 0 {
+		return fmt.Errorf("its listing ends without %v, and with %v", left, extra)
 	}
 	return nil
 }

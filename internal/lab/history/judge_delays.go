@@ -1,0 +1,105 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// calmLimit is the longest that a call may take while at most other clients
+	// are faulted. It is far above the usual time, and far below fenceAfter.
+	calmLimit = 5 * time.Second
+	// minorityLimit is the longest while one meta and one store are faulted too.
+	minorityLimit = 20 * time.Second
+)
+
+// holds returns when a mount may keep others from writing its files: while it is
+// faulted, or, if it is silent or was killed, until it has to be fenced.
+func (f *faults) holds(mount string, events []*Event, skew time.Duration) (all spans) {
+	for _, e := range events {
+		if e.Kind != Fault || !slices.Contains(e.Nodes, mount) {
+			continue
+		}
+		during := span{e.Start.add(-skew), e.End.add(settle + skew)}
+		fence := e.Start.add(mustFenceAfter + skew)
+		for _, trouble := range f.metas { // A new leader counts the silence from the start.
+			if trouble.from <= fence && trouble.to >= e.Start {
+				fence = max(fence, trouble.to.add(mustFenceAfter))
+			}
+		}
+		if kills(e) {
+			during.to = fence
+		} else if slices.Contains(f.silences, e) {
+			during.to = min(during.to, fence)
+		}
+		all = append(all, during)
+	}
+	return all.merged(0)
+}
+
+// holdersBefore returns the mounts whose turn at a file a writer's call may have to wait out.
+func (j *judge) holdersBefore(e *Event) (mounts []string) {
+	w := j.byName[e.Who]
+	if w == nil || !w.shares || !slices.Contains([]Kind{Open, OpenLog, Rewrite, Write, Append, Truncate, Fsync, Close}, e.Kind) {
+		return nil
+	}
+	if !w.followed {
+		return slices.Collect(maps.Keys(j.faults.holding))
+	}
+	for _, p := range w.processes() {
+		mounts = append(mounts, p.mount)
+	}
+	return mounts
+}
+
+// troubles returns when calmLimit does not bind a mount, and when minorityLimit does not.
+func (f *faults) troubles(mount string) (notCalm, notMinor spans) {
+	if _, ok := f.notCalm[mount]; !ok {
+		own := f.afflicted[mount].settled()
+		f.notCalm[mount] = slices.Concat(own, f.servers).merged(0)
+		f.notMinor[mount] = slices.Concat(own, f.outages, f.full).merged(0)
+	}
+	return f.notCalm[mount], f.notMinor[mount]
+}
+
+// judgeDelay checks that nobody waits for a faulted client, nor long for a
+// minority of the servers. Holders are the mounts that may have had the call's file for writing.
+func (j *judge) judgeDelay(e *Event, holders ...string) {
+	f := j.faults
+	if j.UnknownFaults || e.End >= never || e.Kind == Increment {
+		return
+	}
+	notCalm, notMinor := f.troubles(e.Mount)
+	took := span{e.Start, e.End}.length()
+	if e.Kind != Snapshot && took <= calmLimit {
+		return
+	}
+	for _, holder := range slices.Concat(holders, j.holdersBefore(e)) {
+		notCalm = slices.Concat(notCalm, f.holding[holder]).merged(0)
+		notMinor = slices.Concat(notMinor, f.holding[holder]).merged(0)
+	}
+	others := false
+	for node, all := range f.afflicted {
+		others = others || node != e.Mount && all.touches(e.Start, e.End)
+	}
+	if e.Kind == Snapshot && others && !notCalm.touches(e.Start, e.End) {
+		j.report.Checked[CheckedDespite]++
+		j.report.SlowestSnapshot = max(j.report.SlowestSnapshot, took)
+	}
+	if calm := notCalm.longestGap(e.Start, e.End); calm > calmLimit {
+		promise := Progress
+		if others {
+			promise = "P5"
+		}
+		ids := "Y2"
+		if e.Kind == Snapshot && others {
+			ids = "B6 Y2"
+		} else if e.Kind == Snapshot {
+			ids = "B8 Y2"
+		}
+		j.breached(breach{promise, ids, e.Kind}, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
+	} else if minor := notMinor.longestGap(e.Start, e.End); minor > minorityLimit {
+		j.breached(breach{Progress, "Y1 O3", e.Kind}, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
+	}
+}
