@@ -195,6 +195,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [An independent check of the promises, at level 3](check-of-level-3.md)
 - [What the fixes of level 3 cost](cost-of-level-3.md)
 - [Changes to the fault tests and their judge](test-changes.md)
+- [Where the documents of ced2b657 disagreed](documents-that-disagreed.md)
 - [The work that CI refused](refused-work.md)
 - [A second reading of the marker, the private copy, mapped writes and the page cache](reading-the-new-mount.md)
 - [A second reading of the servers](reading-the-servers.md)

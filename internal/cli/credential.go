@@ -135,7 +135,7 @@ that is moved later. docs/credentials.md says more.`,
 	}
 	cmd.Flags().StringVar(&role, "role", "", "the `ROLE`: render, supervisor, administrator, server or cache")
 	cmd.Flags().StringArrayVar(&grant.Paths, "subtree", nil, "limit it to this `PATH` from the top of the file system; may be repeated")
-	cmd.Flags().BoolVar(&grant.ReadOnly, "read-only", false, "let it change nothing")
+	cmd.Flags().BoolVar(&grant.ReadOnly, "read-only", false, "let it change no file and no snapshot; it can still take locks and pins")
 	cmd.Flags().DurationVar(&valid, "valid", 0, "let it expire after this long (default: never)")
 	cmd.Flags().StringVar(&out, "out", "", "the new `FILE` (default: NAME.pem)")
 	return cmd

@@ -46,7 +46,7 @@ The second number is how many domains can be lost. Enable it again to change the
 to take a wider code after adding domains. All coded data then moves to the new width.
 
 If failure domains die and too few are left for the code, the data moves to a narrower one
-that survives as many losses, and takes more space. Mounts of earlier releases cannot read coded data.`,
+that survives as many losses, and takes more space.`,
 		Example: `  realmfs erasure enable
   realmfs erasure enable --after 7d --metas meta1:7100`,
 		Args: cobra.NoArgs,

@@ -52,8 +52,8 @@ A file that cannot keep its ACL gets a mode that lets nobody else in.
 
 If SOURCE is a snapshot and DESTINATION is in realmfs, it ends by taking a snapshot of
 the same name there. The next snapshot is then sent as the changes since that one,
-with its removals. Meanwhile nobody else can change DESTINATION. If the send replaces
-what others have saved there, the snapshot before-sync-TIME keeps that.`,
+with its removals, even without --delete. Meanwhile nobody else can change DESTINATION.
+If the send replaces what others have saved there, the snapshot before-sync-TIME keeps that.`,
 		Example: `  realmfs sync /old-server/shows /mnt/shows
   realmfs sync /mnt/shows/.snap/monday /second-site/shows`,
 		Args: cobra.ExactArgs(2),
