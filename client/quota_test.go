@@ -433,3 +433,18 @@ func TestAnOpenFileObeysAQuotaThatItHasComeUnder(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnnamedFileNeedsRoomInAQuotaOnlyForItsLink(t *testing.T) {
+	runWith(t, sim.Options{Shards: 1}, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 0, 1)
+		w.ok(w.open(w.a, "show/frame", create).Close(w.ctx))
+		show, err := w.a.FS().Resolve(w.ctx, "show")
+		w.ok(err)
+		f, err := w.a.CreateUnnamed(w.ctx, show, client.OpenOptions{Flags: os.O_RDWR, Mode: 0o600})
+		w.ok(err)
+		_, err = w.a.Link(w.ctx, f.Node(), client.Place{Dir: show, Name: "second"})
+		w.fails(err, syscall.EDQUOT)
+		w.ok(f.Close(w.ctx))
+	})
+}

@@ -455,6 +455,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Partly fixed |
 | [The remains of a snapshot gave another file's bytes under a path](bug-fix-remains-serve-another-files-bytes.md) | Fixed |
 | [In a half-upgraded cluster, remains gave older bytes with no error](bug-fix-half-upgraded-remains-serve-older-bytes.md) | Fixed |
+| [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
+| [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Open |
 
 | Hangs and crashes | State |

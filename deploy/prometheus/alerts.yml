@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "Store {{ $labels.instance }} is full."
 
+      - alert: RealmfsMetaNearlyFull
+        expr: realmfs_meta_disk_nearly_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of meta {{ $labels.instance }} is nearly full."
+
       - alert: RealmfsSavesAreSlow
         expr: max(realmfs_cluster_save_p99_seconds) > 1
         for: 10m

@@ -399,6 +399,9 @@ func (s *survey) askMetas(ctx context.Context) error {
 				s.awaits("%s %s", meta.Name, why)
 			}
 		}
+		if answers[i].reply.GetNearlyFull() {
+			s.Ill(Trouble{What: meta.Name + " has a disk that is nearly full", Response: "it will stop when that is full", Advice: "make room there"})
+		}
 		s.noteClock(meta.Name, answers[i].reply.GetClock())
 		s.Metas = append(s.Metas, meta)
 	}

@@ -52,6 +52,7 @@ func (m meta) measure(ctx context.Context, s sheet) {
 		return
 	}
 	s.flag("meta_disk_damaged", "Whether the scrub has found damage that is yet to be refilled.", status.Rot != "")
+	s.flag("meta_disk_nearly_full", "Whether this node's disk has so little room that it may soon stop.", status.NearlyFull)
 	var leading sync.WaitGroup
 	defer leading.Wait()
 	for _, group := range status.Groups {

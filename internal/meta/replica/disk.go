@@ -107,6 +107,12 @@ func openDisk(life context.Context, config Config, w *watchdog, fail func(error)
 	return d, nil
 }
 
+// nearlyFull reports whether under 1 GiB is free, and under a twentieth. A disk that fails is noticed by its writes.
+func (d *disk) nearlyFull() bool {
+	usage, err := d.fs.GetDiskUsage(d.dir)
+	return err == nil && usage.AvailBytes < min(1<<30, usage.TotalBytes/20)
+}
+
 // openArchive keeps the archive's files from the scrub, since rot in them is no reason to start afresh.
 // It removes those of other tenures: a recovery may have changed the history while this node had no seat.
 func (d *disk) openArchive(config Config) error {

@@ -17,10 +17,11 @@ import (
 
 // Status is what the call of that name answers.
 func (h *Host) Status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) {
+	nearlyFull := h.disk.nearlyFull()
 	return inLoop(ctx, h, func() *pb.MetaStatus {
 		id := h.identity()
 		status := &pb.MetaStatus{Address: h.config.Self, Roster: id.Roster, Tenure: id.Tenure, Cluster: id.Roster.Id, Recovering: h.recovering() || id.Blank}
-		status.Hung, status.Empty, status.Clock = h.Hung(), id.Cluster == 0, time.Now().Unix()
+		status.Hung, status.NearlyFull, status.Empty, status.Clock = h.Hung(), nearlyFull, id.Cluster == 0, time.Now().Unix()
 		if rot := h.rot.Load(); rot != nil {
 			status.Rot = rot.Error()
 		}

@@ -189,6 +189,9 @@ func (l *leader) demandOf(ctx context.Context, step *pb.Step) demand {
 	d := demand{added: map[uint64]sums.Sum{}}
 	switch op := step.Op.(type) {
 	case *pb.Step_Make:
+		if op.Make.Unnamed {
+			break
+		}
 		for _, dir := range l.quotasOver(op.Make.GetPlace().GetDir()) {
 			d.added[dir] = sums.Sum{Files: 1}
 		}

@@ -1252,11 +1252,12 @@ type MetaStatus struct {
 	Awaits        string              `protobuf:"bytes,4,opt,name=awaits,proto3" json:"awaits,omitempty"` // While recovering: for what, and what an operator can do.
 	Groups        []*MetaStatus_Group `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	Roster        *Cluster            `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
-	Tenure        uint64              `protobuf:"varint,7,opt,name=tenure,proto3" json:"tenure,omitempty"` // 0 for a spare.
-	Rot           string              `protobuf:"bytes,8,opt,name=rot,proto3" json:"rot,omitempty"`        // What the scrub has found, until the node can start afresh.
-	Clock         int64               `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"` // In seconds since 1970.
-	Hung          bool                `protobuf:"varint,9,opt,name=hung,proto3" json:"hung,omitempty"`     // A call to its disk has been waiting for seconds.
-	Empty         bool                `protobuf:"varint,120,opt,name=empty,proto3" json:"empty,omitempty"` // It has a seat, and has yet to found or join its crew. It may still have heard the cluster's id.
+	Tenure        uint64              `protobuf:"varint,7,opt,name=tenure,proto3" json:"tenure,omitempty"`                             // 0 for a spare.
+	Rot           string              `protobuf:"bytes,8,opt,name=rot,proto3" json:"rot,omitempty"`                                    // What the scrub has found, until the node can start afresh.
+	Clock         int64               `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"`                             // In seconds since 1970.
+	Hung          bool                `protobuf:"varint,9,opt,name=hung,proto3" json:"hung,omitempty"`                                 // A call to its disk has been waiting for seconds.
+	NearlyFull    bool                `protobuf:"varint,810,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"` // Its disk is.
+	Empty         bool                `protobuf:"varint,120,opt,name=empty,proto3" json:"empty,omitempty"`                             // It has a seat, and has yet to found or join its crew. It may still have heard the cluster's id.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1357,6 +1358,13 @@ func (x *MetaStatus) GetClock() int64 {
 func (x *MetaStatus) GetHung() bool {
 	if x != nil {
 		return x.Hung
+	}
+	return false
+}
+
+func (x *MetaStatus) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
 	}
 	return false
 }
@@ -1887,7 +1895,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\rR\x06length\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\fR\x04held\"!\n" +
 	"\vLegacyPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x83\x05\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xa5\x05\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1901,7 +1909,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x06tenure\x18\a \x01(\x04R\x06tenure\x12\x10\n" +
 	"\x03rot\x18\b \x01(\tR\x03rot\x12\x15\n" +
 	"\x05clock\x18\xd6\x03 \x01(\x03R\x05clock\x12\x12\n" +
-	"\x04hung\x18\t \x01(\bR\x04hung\x12\x14\n" +
+	"\x04hung\x18\t \x01(\bR\x04hung\x12 \n" +
+	"\vnearly_full\x18\xaa\x06 \x01(\bR\n" +
+	"nearlyFull\x12\x14\n" +
 	"\x05empty\x18x \x01(\bR\x05empty\x1a\xc0\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
