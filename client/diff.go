@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Change is one line of a diff, and ChangeKind says what happened.
@@ -31,6 +32,8 @@ type DiffOptions struct {
 	Exact bool
 	// MayList hides all that is below the directories that it refuses.
 	MayList func(dir Attr) bool
+	// Mention picks those of them that are listed as changed if they hide a change.
+	Mention func(dir Attr) bool
 	// Progress is told how many names have been looked at. Hidden ones do not count.
 	Progress func(names uint64)
 	// Reserve is told about how much more memory the diff takes, from several goroutines.
@@ -76,16 +79,12 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 		from, to = to, from
 	}
 	shown := compare.Options{Exact: options.Exact, Backwards: backwards, Progress: options.Progress}
-	if options.MayList != nil {
-		shown.MayList = func(dir *pb.Inode) bool {
-			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, ACL: ACL(dir.AccessAcl)})
-		}
-	}
+	shown.MayList, shown.Mention = byInode(options.MayList), byInode(options.Mention)
 	var changes []Change
 	err := c.compare(compare.Metered(ctx, options.Reserve), at, from, to, func(ctx context.Context, difference *compare.Comparison) (err error) {
 		// It comes first, so that it covers no save that the list lacks.
 		if options.Fingerprint != nil {
-			if *options.Fingerprint, err = difference.Fingerprint(ctx); err != nil {
+			if *options.Fingerprint, err = difference.Fingerprint(ctx, roster.Level(c.router.Cluster())); err != nil {
 				return err
 			}
 		}
@@ -93,6 +92,15 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 		return err
 	})
 	return changes, err
+}
+
+func byInode(test func(dir Attr) bool) func(*pb.Inode) bool {
+	if test == nil {
+		return nil
+	}
+	return func(dir *pb.Inode) bool {
+		return test(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, ACL: ACL(dir.AccessAcl)})
+	}
 }
 
 // compare runs until the context ends or the client stops.

@@ -455,6 +455,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Partly fixed |
 | [The remains of a snapshot gave another file's bytes under a path](bug-fix-remains-serve-another-files-bytes.md) | Fixed |
 | [In a half-upgraded cluster, remains gave older bytes with no error](bug-fix-half-upgraded-remains-serve-older-bytes.md) | Fixed |
+| [A purge that was refused had already deleted the snapshots](bug-restricted-refused-purge-deletes-the-snapshots.md) | Fixed |
+| [A diff left out changes that its user could read](bug-restricted-diff-says-no-changes-in-a-readable-directory.md) | Fixed |
+| [A rollback's preview said "No changes.", and the rollback removed a colleague's work](bug-restricted-rollback-previews-no-changes-and-removes-work.md) | Fixed |
+| [In a user namespace, `sync` gave files to another group](bug-restricted-pinned-sync-gives-files-to-another-group.md) | Fixed |
+| [A confirmed rollback took back a directory's time that was set after its preview](bug-promise-confirmed-rollback-takes-unseen-times.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Open |

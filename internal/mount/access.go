@@ -19,11 +19,16 @@ import (
 type requester struct {
 	fuse.Caller
 	groups []uint32 // Those of its other groups that it has proved, or is seen to have.
+	seen   bool     // It has no others.
 }
 
 // mayAccess checks permissions (fuse.R_OK and so on) by the mode and the ACL.
 func mayAccess(who requester, attr client.Attr, want uint32) bool {
-	return who.Uid == 0 || attr.Access().Allows(who.Uid, append(slices.Clip(who.groups), who.Gid), want)
+	allows := attr.Access().Allows
+	if who.seen {
+		allows = attr.Access().AllowsKnown
+	}
+	return who.Uid == 0 || allows(who.Uid, append(slices.Clip(who.groups), who.Gid), want)
 }
 
 // spareProofs bounds the unused tokens of one user, beyond one for each open directory. A command keeps
@@ -96,10 +101,10 @@ func (f *fileSystem) enterClaim(at place, claim control.Claim, who fuse.Owner, o
 func (r controlled) UseProof(token uint64) (writable bool) {
 	proved := r.proofs.take(r.caller.Uid, token)
 	r.caller.groups = proved.groups
-	if token != 0 && r.caller.Uid != 0 { // In a user namespace, a command may not know which groups to claim.
+	if r.caller.Uid != 0 { // In a user namespace, a command may not know which groups to claim.
 		r.kernel.Relieve()
-		seen, _ := caller.Groups(r.caller.Pid)
-		r.caller.groups = append(seen, proved.groups...)
+		groups, seen := caller.Groups(r.caller.Pid)
+		r.caller.groups, r.caller.seen = append(groups, proved.groups...), seen
 	}
 	return proved.writable.Ino == r.node.ID.Ino && proved.writable.Snapshot == r.node.ID.Snapshot
 }

@@ -70,6 +70,11 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 	options.Reserve = r.metered(options.Reserve)
 	if r.caller.Uid != 0 {
 		options.MayList = func(dir client.Attr) bool { return mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK) }
+		// A preview must leave out nothing that the rollback takes back, and no diff what the caller can probably read.
+		options.Mention = func(dir client.Attr) bool {
+			groups := append([]uint32{r.caller.Gid}, r.caller.groups...)
+			return options.Fingerprint != nil || dir.Access().AllowsKnown(r.caller.Uid, groups, fuse.R_OK|fuse.X_OK)
+		}
 	}
 	return r.client.Diff(r.ctx, r.at(name), from, to, options)
 }

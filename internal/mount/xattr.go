@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // capabilityXattr is never stored, so no write has to remove it.
@@ -18,7 +20,7 @@ const capabilityXattr = "security.capability"
 func isForeign(name string) bool { return strings.HasPrefix(name, "system.") && !acl.IsName(name) }
 
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if isForeign(name) {
+	if isForeign(name) && name != realm.OwnerXattr {
 		return 0, fuse.ENOTSUP
 	} else if name == capabilityXattr || name == acl.AccessName && f.hasNoACL(in) {
 		return 0, fuse.ENODATA
@@ -37,6 +39,9 @@ func (r *request) getXattr(name string) ([]byte, error) {
 		return r.getACL(name)
 	} else if r.node.ID == madeUp {
 		return nil, syscall.ENODATA
+	} else if name == realm.OwnerXattr {
+		attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
+		return fmt.Appendf(nil, "%d:%d", attr.UID, attr.GID), err
 	}
 	return withinMaxAge(r, func(fresh client.Freshness) ([]byte, error) { return r.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
 }

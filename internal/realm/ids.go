@@ -86,6 +86,8 @@ const (
 	NoOwner = 1<<32 - 1
 	// SnapDir is the hidden directory through which snapshots are reached.
 	SnapDir = ".snap"
+	// OwnerXattr is an unlisted attribute of every file on a mount. It reads "UID:GID", whatever a user namespace hides.
+	OwnerXattr = "system.realmfs.owner"
 )
 
 // CheckName returns why a directory cannot have such an entry, or 0.

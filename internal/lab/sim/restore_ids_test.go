@@ -123,7 +123,12 @@ func TestARollbackTakesBackOnlyWhatItsPreviewShowed(t *testing.T) {
 				"a second overwrite":           func() { s.write("top/x/changed", "two") },
 				"an overwrite of a new file":   func() { s.write("top/x/added", "two") },
 				"an overwrite in a new folder": func() { s.write("top/x/new/deep", "two") },
-				"a removal":                    func() { s.must(s.a.Unlink(s.ctx, "top/x/doomed")) },
+				"a directory's time": func() {
+					then := int64(1 + len(at.Name))
+					_, err := s.boss.SetAttr(s.ctx, s.dir("top/x").Dir, client.AttrChange{Mtime: &then})
+					s.must(err)
+				},
+				"a removal": func() { s.must(s.a.Unlink(s.ctx, "top/x/doomed")) },
 			} {
 				options := s.preview(at, first)
 				var once sync.Once

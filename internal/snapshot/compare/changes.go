@@ -40,6 +40,8 @@ type Options struct {
 	// MayList, if set, hides all that is below the directories that it refuses. An exact
 	// diff fails with EACCES instead.
 	MayList func(dir *pb.Inode) bool
+	// Mention, if set, picks those of them that are listed as changed if they hide a change, and are not hidden themselves.
+	Mention func(dir *pb.Inode) bool
 	// Progress, if set, is told how many names have been looked at. Hidden ones do not count.
 	Progress func(names uint64)
 }
@@ -48,8 +50,9 @@ type Options struct {
 type differ struct {
 	*Comparison
 	Options
-	changes []Change
-	names   uint64
+	changes   []Change
+	names     uint64
+	mentioned map[string]bool // By path.
 	// successors has, for each directory that was replaced, the one that took its place.
 	successors map[uint64]uint64
 }
@@ -71,7 +74,7 @@ func (d *differ) stayedPut(was, now Edge) bool { return d.placeOf(was) == place{
 // Changes describes the comparison for people, in the order of paths. A file that
 // another has replaced counts as changed, unless they are alike in all but number.
 func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, error) {
-	d := &differ{Comparison: c, Options: options}
+	d := &differ{Comparison: c, Options: options, mentioned: map[string]bool{}}
 	c.countFinishing = options.Exact
 	var gone, came, stayed []Edge
 	if err := c.Gone(ctx, d.collect(ctx, c.Old, &gone)); err != nil {
@@ -107,8 +110,11 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	if d.Backwards {
 		reverse(d.changes)
 	}
+	for dir := range d.mentioned {
+		d.changes = append(d.changes, Change{Kind: Changed, Path: dir, Dir: true})
+	}
 	slices.SortFunc(d.changes, byPath)
-	return d.changes, nil
+	return slices.Compact(d.changes), nil
 }
 
 func byPath(a, b Change) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(b.Kind, a.Kind)) }
@@ -182,19 +188,27 @@ func (d *differ) collect(ctx context.Context, tree *Tree, edges *[]Edge) func(Ed
 
 // mayShow asks about each directory on the way to an edge.
 func (d *differ) mayShow(ctx context.Context, tree *Tree, e Edge) (bool, error) {
+	var closed *pb.Inode // The topmost.
+	var closedPath string
 	for dir, rest := e.Dir, e.Path; d.MayList != nil && rest != "." && rest != ""; rest = path.Dir(rest) {
 		inode, err := tree.Inode(ctx, dir)
-		if inode == nil || !d.MayList(inode) {
-			if err == nil && d.Exact {
-				err = syscall.EACCES
-			}
+		refused := inode == nil || !d.MayList(inode)
+		switch {
+		case refused && err == nil && d.Exact:
+			return false, syscall.EACCES
+		case inode == nil:
 			return false, err
+		case refused:
+			closed, closedPath = inode, path.Dir(rest)
 		}
 		if len(inode.Parents) > 0 {
 			dir = inode.Parents[0]
 		}
 	}
-	return true, nil
+	if closed != nil && d.Mention != nil && d.Mention(closed) {
+		d.mentioned[closedPath] = true
+	}
+	return closed == nil, nil
 }
 
 // findSuccessors pairs the directories that only one tree has.

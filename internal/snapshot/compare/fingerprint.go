@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -16,8 +17,16 @@ const FingerprintSize = sha256.Size
 
 // Fingerprint sums up all that a rollback to the old tree would take back. Two comparisons with
 // one old tree have the same fingerprint only if their new trees differ from it in the same
-// names, and those lead to the same contents. Leases and the times of directories do not count.
-func (c *Comparison) Fingerprint(ctx context.Context) ([]byte, error) {
+// names, and those lead to the same contents. Leases do not count, nor, below level 3, the times of directories.
+func (c *Comparison) Fingerprint(ctx context.Context, at level.Level) ([]byte, error) {
+	timeless, whole, err := c.fingerprints(ctx)
+	if at < level.Three {
+		return timeless, err
+	}
+	return whole, err
+}
+
+func (c *Comparison) fingerprints(ctx context.Context) (timeless, whole []byte, _ error) {
 	sum := sha256.New()
 	err := c.Gone(ctx, func(e Edge) error {
 		describe(sum, "gone", e, nil)
@@ -41,16 +50,23 @@ func (c *Comparison) Fingerprint(ctx context.Context) ([]byte, error) {
 			describe(sum, "altered", Edge{Ino: dir}, pair.Now)
 		}
 	}
-	return sum.Sum(nil), err
+	timeless = sum.Sum(nil)
+	fmt.Fprint(sum, "\ntimes")
+	for _, dir := range c.Dirs {
+		if pair := c.Rewritten[dir]; pair.Was.GetMtime() != pair.Now.GetMtime() {
+			fmt.Fprintf(sum, " %d %d", dir, pair.Now.GetMtime())
+		}
+	}
+	return timeless, sum.Sum(nil), err
 }
 
-// Expect fails with wire.ErrChanged unless the comparison has a fingerprint, or that is empty.
+// Expect fails with wire.ErrChanged unless the comparison has a fingerprint, of any level, or that is empty.
 func (c *Comparison) Expect(ctx context.Context, expected []byte) error {
 	if len(expected) == 0 {
 		return nil
 	}
-	found, err := c.Fingerprint(ctx)
-	if err == nil && !bytes.Equal(found, expected) {
+	timeless, whole, err := c.fingerprints(ctx)
+	if err == nil && !bytes.Equal(timeless, expected) && !bytes.Equal(whole, expected) {
 		return wire.ErrChanged
 	}
 	return err

@@ -42,8 +42,8 @@ func (c *Copier) keepAttributes(path string, source, destination *node) error {
 		settings = append(settings, setting{attribute, isKept})
 		return true
 	}
-	owned := keep("owner", func() bool { return present.Uid == wanted.Uid }, func() error { return destination.chown(wanted.Uid, wanted.Gid) })
-	grouped := keep("group", func() bool { return present.Gid == wanted.Gid }, func() error { return destination.chown(present.Uid, wanted.Gid) })
+	owned := keep("owner", func() bool { return sameOwner(source, destination) }, func() error { return destination.chown(wanted.Uid, wanted.Gid) })
+	grouped := keep("group", func() bool { return sameGroup(source, destination) }, func() error { return destination.chown(present.Uid, wanted.Gid) })
 	if (!owned || !grouped) && !source.isDir() {
 		wanted.Mode &^= privileges // They would lend the wrong user's rights.
 	}
@@ -94,6 +94,9 @@ func (c *Copier) checkSettings(path string, destination *node, settings []settin
 
 // chown keeps n.stat up to date.
 func (n *node) chown(uid, gid uint32) error {
+	if uid == unmappedUID() || gid == unmappedGID() {
+		return errUnmapped
+	}
 	if err := unix.Fchownat(n.fd(), "", int(uid), int(gid), unix.AT_EMPTY_PATH); err != nil {
 		return err
 	}
@@ -111,7 +114,7 @@ func (c *Copier) keepXattrs(path string, wanted map[string][]byte, source, desti
 		return 0, err
 	}
 	allowed = groupAndOthers
-	if acl := wanted[accessACL]; acl != nil && destination.stat.Gid != source.stat.Gid {
+	if acl := wanted[accessACL]; acl != nil && !sameGroup(source, destination) {
 		c.lose(path, accessACL, errOtherGroup)
 		allowed = allowedWithout(accessACL, acl)
 		delete(wanted, accessACL)

@@ -103,7 +103,7 @@ func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 // looksSame reports whether the old file has the source's size and attributes.
 func (e *entry) looksSame() bool {
 	ours, theirs := &e.source.stat, &e.old.stat
-	if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim || ours.Mode != theirs.Mode || ours.Uid != theirs.Uid || ours.Gid != theirs.Gid {
+	if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim || ours.Mode != theirs.Mode || !sameOwner(e.source, e.old) || !sameGroup(e.source, e.old) {
 		return false
 	}
 	wanted, err := e.source.xattrs()

@@ -4,7 +4,8 @@
 // else, and any hold, stops it. It reaches every name through its open directory and follows no
 // symbolic link, so whoever changes the tree meanwhile cannot lead it anywhere else.
 //
-// All files go before the first snapshot does. A purge that stops half way can be run again.
+// All files go, and the right to remove each directory is tried, before the first snapshot goes.
+// A purge that stops half way can be run again.
 package purge
 
 import (
@@ -53,7 +54,7 @@ type HeldError struct{ Snapshot }
 
 func (e *HeldError) Error() string { return fmt.Sprintf("snapshot %q is held", e.Name) }
 
-// Open surveys a tree. It refuses what rm -r would refuse, a mount point, a hold, and snapshots that the caller may not delete.
+// Open surveys a tree. It refuses what it cannot list, a mount point, a hold, and snapshots that the caller may not delete.
 func Open(path string) (*Tree, error) {
 	dir, name := filepath.Split(path)
 	if name == "" || name == "." || name == ".." {
@@ -98,7 +99,10 @@ func (t *Tree) Check() error {
 
 // Remove removes the files, and then each directory with its snapshots. It checks each thing as it comes to it.
 func (t *Tree) Remove() error {
-	if err := t.walk(t.parent, t.top, visitor{file: t.removeFile}); err != nil {
+	if err := removeIfBare(t.parent, nil, t.top); err != nil || t.top.removed {
+		return at(t.Path, err)
+	}
+	if err := t.walk(t.parent, t.top, visitor{file: t.removeFile, leave: removeIfBare}); err != nil || t.top.removed {
 		return err
 	}
 	if err := t.Check(); err != nil {
@@ -115,6 +119,16 @@ func (t *Tree) removeFile(dir *os.File, name string) error {
 		return nil
 	}
 	_, err := t.checkSnapshots(dir)
+	return err
+}
+
+// removeIfBare removes a directory unless it has names or snapshots. Either way, it fails if the caller may not.
+func removeIfBare(parent, _ *os.File, d *directory) error {
+	err := unlink(parent, filepath.Base(d.path), unix.AT_REMOVEDIR)
+	if errors.Is(err, syscall.ENOTEMPTY) {
+		return nil
+	}
+	d.removed = err == nil
 	return err
 }
 
@@ -140,8 +154,7 @@ func (t *Tree) removeDir(parent, dir *os.File, d *directory) error {
 				return fmt.Errorf("snapshot %q: %w", s.Name, err)
 			}
 		}
-		if err := unlink(parent, filepath.Base(d.path), unix.AT_REMOVEDIR); !errors.Is(err, syscall.ENOTEMPTY) {
-			d.removed = err == nil
+		if err := removeIfBare(parent, dir, d); err != nil || d.removed {
 			return err
 		}
 	}
