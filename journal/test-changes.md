@@ -1175,7 +1175,11 @@ An independent reviewer (a model) made up five records that broke a promise and 
 | EIO for 10 s after the last error, so up to about 23 s after a fence | 10 s after the fault, unless further faults follow within that time. |
 | ENOSPC, and any wait, while any one disk was full | Two stores must be full at once. |
 
-The stories that let one full store excuse ENOSPC now fill two. Five records of real runs, with 172 faults, pass both judges.
+The stories that let one full store excuse ENOSPC now fill two. Eleven real runs, with 343 faults, pass the new judge.
+
+CI now also plays `clients`, `long-outage`, and a run with TLS, pins, coding and a remount. The first run of `clients` (seed 1), on three cores of a crowded machine, failed:
+removing a tree took 6.9 s, just after a fenced mount had returned. Its record was not kept. In four more runs, made to find the cause, nothing took 5 s. That is the open bug of slow trees on busy cores.
+
 A wait for a lock still has no limit, since no order among its waiters is promised.
 
 The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).

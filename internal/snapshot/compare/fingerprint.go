@@ -27,7 +27,7 @@ func (c *Comparison) Fingerprint(ctx context.Context, at level.Level) ([]byte, e
 }
 
 func (c *Comparison) fingerprints(ctx context.Context) (timeless, whole []byte, _ error) {
-	sum := sha256.New()
+	sum, times := sha256.New(), sha256.New()
 	err := c.Gone(ctx, func(e Edge) error {
 		describe(sum, "gone", e, nil)
 		return nil
@@ -36,6 +36,7 @@ func (c *Comparison) fingerprints(ctx context.Context) (timeless, whole []byte, 
 		err = c.Came(ctx, func(e Edge) error {
 			inode, err := c.New.Target(ctx, e)
 			describe(sum, "came", e, inode)
+			fmt.Fprintln(times, e.Ino, inode.GetMtime())
 			return err
 		})
 	}
@@ -46,18 +47,17 @@ func (c *Comparison) fingerprints(ctx context.Context) (timeless, whole []byte, 
 		})
 	}
 	for _, dir := range c.Dirs {
-		if pair := c.Rewritten[dir]; !SameAccess(pair.Was, pair.Now) {
+		pair := c.Rewritten[dir]
+		if !SameAccess(pair.Was, pair.Now) {
 			describe(sum, "altered", Edge{Ino: dir}, pair.Now)
+		}
+		if pair.Was.GetMtime() != pair.Now.GetMtime() {
+			fmt.Fprintln(times, dir, pair.Now.GetMtime())
 		}
 	}
 	timeless = sum.Sum(nil)
-	fmt.Fprint(sum, "\ntimes")
-	for _, dir := range c.Dirs {
-		if pair := c.Rewritten[dir]; pair.Was.GetMtime() != pair.Now.GetMtime() {
-			fmt.Fprintf(sum, " %d %d", dir, pair.Now.GetMtime())
-		}
-	}
-	return timeless, sum.Sum(nil), err
+	times.Write(timeless)
+	return timeless, times.Sum(nil), err
 }
 
 // Expect fails with wire.ErrChanged unless the comparison has a fingerprint, of any level, or that is empty.
