@@ -193,6 +193,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Past measurements](past-measurements.md)
 - [Campaigns of faults](campaigns.md)
 - [An independent check of the promises, at level 3](check-of-level-3.md)
+- [A second check of level 3](second-check-of-level-3.md)
 - [What the fixes of level 3 cost](cost-of-level-3.md)
 - [Changes to the fault tests and their judge](test-changes.md)
 - [Where the documents of ced2b657 disagreed](documents-that-disagreed.md)
@@ -460,6 +461,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback's preview said "No changes.", and the rollback removed a colleague's work](bug-restricted-rollback-previews-no-changes-and-removes-work.md) | Fixed |
 | [In a user namespace, `sync` gave files to another group](bug-restricted-pinned-sync-gives-files-to-another-group.md) | Fixed |
 | [A confirmed rollback took back a directory's time that was set after its preview](bug-promise-confirmed-rollback-takes-unseen-times.md) | Fixed |
+| [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Open |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Open |
