@@ -13,3 +13,6 @@
 **Test** `sync-in-a-user-namespace.sh` in `internal/lab/e2e/mounts`.
 
 **Cost** Two more calls for each such file. If one side is another file system, the group counts as lost even if it is the same.
+
+**Its tester** found that the first fix narrowed a local copy that was already right, and refused 65534 where a container maps it. It also found the same mistake in ACLs, whose unmapped ids all read as -1.
+All three are mended, and are in the test: the mounts vouch for ACLs too, and what may be right is reported but left alone.

@@ -1171,12 +1171,13 @@ An independent reviewer (a model) made up five records that broke a promise and 
 |---|---|
 | Zeros beyond a file's least size, even if it only grew | Only zeros that some state had, for shrinking files too. |
 | Any wait while servers were faulted in turn, within 10 s | Two must be away at once. One with an empty or old disk is still away for those 10 s. |
-| Any wait of a writer that shares files | Only calls on a file's contents, and only while another mount is faulted. For one that is silent or was killed, that ends when it has to be fenced. |
+| Any wait of a writer that shares files | Only calls on a file's contents, and only while another mount is faulted. For one that is silent, that ends when it has to be fenced. |
 | EIO for 10 s after the last error, so up to about 23 s after a fence | 10 s after the fault, unless further faults follow within that time. |
 | ENOSPC, and any wait, while any one disk was full | Two stores must be full at once. |
 
 The stories that let one full store excuse ENOSPC now fill two. Eleven real runs, with 343 faults, pass the new judge.
 
+Its second reader (a model) found the first version looser in two ways: a killed mount excused 36 s, and an empty disk settled twice. Both are mended, and have stories.
 CI now also plays `clients`, `long-outage`, and a run with TLS, pins, coding and a remount. The first run of `clients` (seed 1), on three cores of a crowded machine, failed:
 removing a tree took 6.9 s, just after a fenced mount had returned. Its record was not kept. In four more runs, made to find the cause, nothing took 5 s. That is the open bug of slow trees on busy cores.
 

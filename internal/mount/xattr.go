@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,10 +41,18 @@ func (r *request) getXattr(name string) ([]byte, error) {
 	} else if r.node.ID == madeUp {
 		return nil, syscall.ENODATA
 	} else if name == realm.OwnerXattr {
-		attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
-		return fmt.Appendf(nil, "%d:%d", attr.UID, attr.GID), err
+		return r.describeOwner()
 	}
 	return withinMaxAge(r, func(fresh client.Freshness) ([]byte, error) { return r.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
+}
+
+func (r *request) describeOwner() ([]byte, error) {
+	attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
+	if err != nil {
+		return nil, err
+	}
+	access, inherited, err := r.client.ACLs(r.ctx, r.node.ID, client.Recent)
+	return fmt.Appendf(nil, "%d:%d:%x:%x", attr.UID, attr.GID, sha256.Sum256([]byte(access)), sha256.Sum256([]byte(inherited))), err
 }
 
 // xattrNames includes the ACLs. It leaves out the attributes that a user of the library has given names under which no program could read them.

@@ -86,7 +86,8 @@ const (
 	NoOwner = 1<<32 - 1
 	// SnapDir is the hidden directory through which snapshots are reached.
 	SnapDir = ".snap"
-	// OwnerXattr is an unlisted attribute of every file on a mount. It reads "UID:GID", whatever a user namespace hides.
+	// OwnerXattr is an unlisted attribute of every file on a mount. It has what a user namespace may hide:
+	// the owner, the group, and digests of the ACL and the default ACL, with colons between them.
 	OwnerXattr = "system.realmfs.owner"
 )
 

@@ -15,7 +15,7 @@ const (
 )
 
 // holds returns when a mount may keep others from writing its files: while it is
-// faulted, or, if it is silent or was killed, until it has to be fenced.
+// faulted, but if it is silent, only until it has to be fenced.
 func (f *faults) holds(mount string, events []*Event, skew time.Duration) (all spans) {
 	for _, e := range events {
 		if e.Kind != Fault || !slices.Contains(e.Nodes, mount) {
@@ -28,9 +28,7 @@ func (f *faults) holds(mount string, events []*Event, skew time.Duration) (all s
 				fence = max(fence, trouble.to.add(mustFenceAfter))
 			}
 		}
-		if kills(e) {
-			during.to = fence
-		} else if slices.Contains(f.silences, e) {
+		if slices.Contains(f.silences, e) {
 			during.to = min(during.to, fence)
 		}
 		all = append(all, during)

@@ -79,7 +79,7 @@ func newFaults(events []*Event, skew time.Duration) *faults {
 			f.afflicted[node] = append(f.afflicted[node], during)
 			away[node] = append(away[node], during)
 			switch {
-			case kills(e):
+			case e.Name == KillMount || e.Name == KillAll || e.Name == PowerCutAll:
 				f.killed[node] = append(f.killed[node], during)
 			case strings.HasPrefix(e.Name, FullPrefix):
 				full[node] = append(full[node], during)
@@ -94,7 +94,9 @@ func newFaults(events []*Event, skew time.Duration) *faults {
 		}
 	}
 	f.full = twoAtOnce(full, storePrefix).settled()
-	f.outages = slices.Concat(twoAtOnce(away, metaPrefix), twoAtOnce(away, storePrefix)).settled()
+	for _, role := range []string{metaPrefix, storePrefix} {
+		f.outages = slices.Concat(f.outages, twoAtOnce(f.afflicted, role).settled(), twoAtOnce(away, role)).merged(0)
+	}
 	for node, all := range f.afflicted {
 		f.killed[node] = f.killed[node].settled()
 		if isServer(node) {
@@ -110,10 +112,6 @@ func newFaults(events []*Event, skew time.Duration) *faults {
 		}
 	}
 	return f
-}
-
-func kills(fault *Event) bool {
-	return fault.Name == KillMount || fault.Name == KillAll || fault.Name == PowerCutAll
 }
 
 func isServer(node string) bool {

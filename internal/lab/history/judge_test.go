@@ -420,6 +420,17 @@ var stories = []tale{
 		s.fault(LongPause, 60, "mount.1")
 		s.stall(s.call("a", Event{Kind: OpenLog, Handle: 1, Path: LogName}), either[Time](bad, 45, 35))
 	}},
+	{Progress, "a writer waits for a killed mount that is long back", func(s *story, bad bool) {
+		s.kill("mount.1", second)
+		s.now += 14 * second
+		s.stall(s.call("a", Event{Kind: OpenLog, Handle: 1, Path: LogName}), either[Time](bad, 19, 3))
+	}},
+	{Progress, "a store that was emptied long ago counts as away", func(s *story, bad bool) {
+		s.fault(EmptyPrefix, 2, "store.0")
+		s.fault("kill store", 60, "store.1")
+		s.now += either[Time](bad, 12, 2) * second
+		s.stall(s.open("a", 1), 27)
+	}},
 	{CloseToOpen, "a file that only grows shows zeros", func(s *story, bad bool) {
 		s.saved("a")
 		s.write("a", 1, 20)

@@ -13,6 +13,7 @@ import (
 const (
 	permissions = 0o7777
 	privileges  = unix.S_ISUID | unix.S_ISGID
+	unchanged   = 1<<32 - 1 // As an id for chown.
 	// selinuxLabel is given by the policy of each machine, so it is neither copied nor removed.
 	selinuxLabel = "security.selinux"
 )
@@ -42,8 +43,23 @@ func (c *Copier) keepAttributes(path string, source, destination *node) error {
 		settings = append(settings, setting{attribute, isKept})
 		return true
 	}
-	owned := keep("owner", func() bool { return sameOwner(source, destination) }, func() error { return destination.chown(wanted.Uid, wanted.Gid) })
-	grouped := keep("group", func() bool { return sameGroup(source, destination) }, func() error { return destination.chown(present.Uid, wanted.Gid) })
+	// An id that could be set is mapped, so only a mount's word can then show that it is another.
+	keepID := func(attribute string, compare func(a, b *node) likeness, uid, gid uint32) bool {
+		enough := same
+		return keep(attribute, func() bool { return compare(source, destination) >= enough }, func() error {
+			enough = unknown
+			if err := destination.chown(uid, gid); err != nil || compare(source, destination) != different {
+				return err
+			}
+			return errUnmapped
+		})
+	}
+	along := wanted.Gid // Setting both at once saves a call.
+	if along == unmappedGID() {
+		along = unchanged
+	}
+	owned := keepID("owner", compareOwners, wanted.Uid, along)
+	grouped := keepID("group", compareGroups, unchanged, wanted.Gid)
 	if (!owned || !grouped) && !source.isDir() {
 		wanted.Mode &^= privileges // They would lend the wrong user's rights.
 	}
@@ -57,7 +73,8 @@ func (c *Copier) keepAttributes(path string, source, destination *node) error {
 		c.lose(path, "extended attributes", err)
 	}
 	wanted.Mode &= allowed | ^uint32(groupAndOthers)
-	if !grouped { // Users who were in the group are now among the others, and the other way round.
+	// Users who were in the group are now among the others, and the other way round. A copy that may be right is left alone.
+	if !grouped && (present.Mode != wanted.Mode || compareGroups(source, destination) == different) {
 		both := wanted.Mode & (wanted.Mode >> 3) & 0o7
 		wanted.Mode = wanted.Mode&^groupAndOthers | both<<3 | both
 	}
@@ -94,13 +111,16 @@ func (c *Copier) checkSettings(path string, destination *node, settings []settin
 
 // chown keeps n.stat up to date.
 func (n *node) chown(uid, gid uint32) error {
-	if uid == unmappedUID() || gid == unmappedGID() {
-		return errUnmapped
-	}
 	if err := unix.Fchownat(n.fd(), "", int(uid), int(gid), unix.AT_EMPTY_PATH); err != nil {
 		return err
 	}
-	if n.stat.Uid, n.stat.Gid = uid, gid; n.stat.Mode&privileges != 0 {
+	if uid != unchanged {
+		n.stat.Uid = uid
+	}
+	if gid != unchanged {
+		n.stat.Gid = gid
+	}
+	if n.stat.Mode&privileges != 0 {
 		return n.examine() // The kernel may have cleared those bits.
 	}
 	return nil
@@ -114,12 +134,12 @@ func (c *Copier) keepXattrs(path string, wanted map[string][]byte, source, desti
 		return 0, err
 	}
 	allowed = groupAndOthers
-	if acl := wanted[accessACL]; acl != nil && !sameGroup(source, destination) {
+	if acl := wanted[accessACL]; acl != nil && compareGroups(source, destination) != same {
 		c.lose(path, accessACL, errOtherGroup)
 		allowed = allowedWithout(accessACL, acl)
 		delete(wanted, accessACL)
 	}
-	if maps.EqualFunc(wanted, present, bytes.Equal) {
+	if sameXattrs(source, destination, wanted, present) {
 		return allowed, nil
 	}
 	if err := destination.unlock(); err != nil {
@@ -128,8 +148,10 @@ func (c *Copier) keepXattrs(path string, wanted map[string][]byte, source, desti
 	// In this order the ACL, which may take away the right to set the others, comes after "user.".
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(wanted))) {
 		var err error
-		if present[name] == nil || !bytes.Equal(present[name], wanted[name]) {
+		if found := compareValues(source, destination, name, wanted[name], present[name]); found == different {
 			err = retry(func() error { return unix.Setxattr(destination.path(), name, wanted[name], 0) })
+		} else if found == unknown {
+			c.lose(path, name, errUnmapped)
 		}
 		if err == nil {
 			delete(present, name)

@@ -1,11 +1,9 @@
 package copier
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"path"
 	"strings"
 
@@ -103,12 +101,13 @@ func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 // looksSame reports whether the old file has the source's size and attributes.
 func (e *entry) looksSame() bool {
 	ours, theirs := &e.source.stat, &e.old.stat
-	if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim || ours.Mode != theirs.Mode || !sameOwner(e.source, e.old) || !sameGroup(e.source, e.old) {
+	if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim || ours.Mode != theirs.Mode ||
+		compareOwners(e.source, e.old) != same || compareGroups(e.source, e.old) != same {
 		return false
 	}
 	wanted, err := e.source.xattrs()
 	present, otherErr := e.old.xattrs()
-	return err == nil && otherErr == nil && maps.EqualFunc(wanted, present, bytes.Equal)
+	return err == nil && otherErr == nil && sameXattrs(e.source, e.old, wanted, present)
 }
 
 func (w *walk) sameContents(ctx context.Context, e *entry) (bool, error) {

@@ -1,6 +1,8 @@
 package copier
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"os"
@@ -11,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -36,24 +39,81 @@ func unmapped(kind string) uint32 {
 	return 65534
 }
 
-// hiddenIDs asks a mount of realmfs for a file's true owner and group. They are empty on any other file system.
-func (n *node) hiddenIDs() (ids [2]string) {
-	value := make([]byte, 32)
+// likeness is how an attribute of two files compares.
+type likeness int
+
+const (
+	different likeness = iota
+	unknown            // They look the same, but the namespace hides what they are.
+	same
+)
+
+// The fields of realm.OwnerXattr.
+const (
+	ownerField = iota
+	groupField
+	accessField
+	defaultField
+	fieldCount
+)
+
+// trueIDs are empty unless the file is in realmfs.
+func (n *node) trueIDs() (fields [fieldCount]string) {
+	value := make([]byte, 256)
 	if err := retry(func() error { _, err := unix.Getxattr(n.path(), realm.OwnerXattr, value); return err }); err == nil {
-		ids[0], ids[1], _ = strings.Cut(unix.ByteSliceToString(value), ":")
+		copy(fields[:], strings.Split(unix.ByteSliceToString(value), ":"))
 	}
-	return ids
+	return fields
 }
 
-func sameHidden(a, b *node, which int) bool {
-	id := a.hiddenIDs()[which]
-	return id != "" && id == b.hiddenIDs()[which]
+func compareField(a, b *node, field int, lookSame, hidden bool) likeness {
+	if lookSame && hidden {
+		ours, theirs := a.trueIDs()[field], b.trueIDs()[field]
+		if ours == "" || theirs == "" {
+			return unknown
+		}
+		lookSame = ours == theirs
+	}
+	if lookSame {
+		return same
+	}
+	return different
 }
 
-func sameOwner(a, b *node) bool {
-	return a.stat.Uid == b.stat.Uid && (a.stat.Uid != unmappedUID() || sameHidden(a, b, 0))
+func compareOwners(a, b *node) likeness {
+	return compareField(a, b, ownerField, a.stat.Uid == b.stat.Uid, a.stat.Uid == unmappedUID())
 }
 
-func sameGroup(a, b *node) bool {
-	return a.stat.Gid == b.stat.Gid && (a.stat.Gid != unmappedGID() || sameHidden(a, b, 1))
+func compareGroups(a, b *node) likeness {
+	return compareField(a, b, groupField, a.stat.Gid == b.stat.Gid, a.stat.Gid == unmappedGID())
+}
+
+// compareValues compares an extended attribute. Nil means that a file lacks it.
+func compareValues(a, b *node, name string, ours, theirs []byte) likeness {
+	field := accessField
+	if name == defaultACL {
+		field = defaultField
+	}
+	return compareField(a, b, field, (ours == nil) == (theirs == nil) && bytes.Equal(ours, theirs), acl.IsName(name) && namesUnmapped(ours))
+}
+
+func sameXattrs(a, b *node, ours, theirs map[string][]byte) bool {
+	for name := range ours {
+		if compareValues(a, b, name, ours[name], theirs[name]) != same {
+			return false
+		}
+	}
+	return len(ours) == len(theirs)
+}
+
+// namesUnmapped reports whether an ACL has an entry for a user or group with the id -1.
+func namesUnmapped(value []byte) bool {
+	const header, entry = 4, 8
+	for at := header; at+entry <= len(value); at += entry {
+		tag, id := acl.Tag(binary.LittleEndian.Uint16(value[at:])), binary.LittleEndian.Uint32(value[at+4:])
+		if (tag == acl.User || tag == acl.Group) && id == math.MaxUint32 {
+			return true
+		}
+	}
+	return false
 }
