@@ -118,6 +118,8 @@ var (
 	// this call or an earlier one.
 	Decide = Method[pb.Decision, pb.Milestone]{ID: 61, Who: Servers}
 	Reach  = Method[pb.Milestone, pb.Empty]{ID: 62, Who: Servers}
+	// Impending is what a shard that is on alert asks before a commit.
+	Impending = Method[pb.ImpendingRequest, pb.ImpendingReply]{ID: 781, Who: Servers}
 
 	// Roster answers with one that has every change made before the call.
 	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66, Who: Everyone.andCaches()}
@@ -169,6 +171,8 @@ var (
 	Void    = Method[pb.VoidRequest, pb.VoidReply]{ID: 76, Who: Servers}
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
 	Discard = Method[pb.DiscardRequest, pb.DiscardReply]{ID: 121, Who: Servers}
+	// Alert tells a shard that a snapshot is about to enter the timeline.
+	Alert = Method[pb.AlertRequest, pb.Empty]{ID: 780, Who: Servers}
 	// RecallAhead applies nothing. It recalls the read leases that the edits will break.
 	// Given no edits, it waits until nobody uses those.
 	RecallAhead = Method[pb.EditsRequest, pb.Empty]{ID: 190, Who: Servers}

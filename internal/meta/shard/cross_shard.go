@@ -33,6 +33,9 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if err := l.guardHolders(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := l.awaitSnapshots(ctx); err != nil {
+		return nil, err
+	}
 	moved, leave, err := l.screen(ctx, request)
 	if err != nil {
 		return nil, err

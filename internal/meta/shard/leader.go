@@ -56,6 +56,7 @@ type leader struct {
 	readLeases *readlease.Table
 	terms      *readlease.TermList
 	ahead      recallsAhead
+	alert      alert
 	rollCall   rollCall
 	courier    courier
 	closed     closedFiles
@@ -84,6 +85,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.accounts.book, l.accounts.urgent, l.accounts.uncounted = quota.NewBook(term), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.group.View(func(state pebble.Reader) {
 		l.inheritTerms(state)
+		l.inheritAlert()
 		l.position.Store(s.machine.totals.Position)
 		l.guests = newGuests(s.machine)
 	})
@@ -95,11 +97,12 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	l.tasks.Go(l.follow)
+	l.tasks.Go(func() { l.alert.questions.Run(ctx, l.askWhatImpends) })
 	l.tasks.Go(l.trim)
 	l.tasks.Go(l.keepTermList)
 	l.tasks.Go(func() { l.guests.tellPushed(ctx) })
 	// These are apart because each may wait for other nodes.
-	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.shareUsage, l.sendNotices) })
+	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.reviewAlert, l.shareUsage, l.sendNotices) })
 	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
 	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
 	l.tasks.Go(func() { l.everyTick(l.sweep) })
@@ -172,6 +175,7 @@ func (l *leader) follow() {
 			l.accounts.book.ForgetOthers()
 		}
 		if err == nil && (len(news.Events) > 0 || news.Seed != nil || news.Era != nil) {
+			l.reviewAlert()
 			news.Events = l.lightEvents(news.Events)
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
 			if slices.ContainsFunc(news.Events, makesMarksLast) {

@@ -63,6 +63,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Attend, (*leader).attend)
 	handle(d, wire.Finished, (*leader).finished)
 	handle(d, wire.Unchanged, (*leader).unchanged)
+	handle(d, wire.Alert, (*leader).raiseAlert)
 	handle(d, wire.Flush, (*leader).flush)
 	handle(d, wire.Commit, (*leader).commit)
 	handle(d, wire.Prepare, (*leader).prepare)

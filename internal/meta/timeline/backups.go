@@ -84,6 +84,8 @@ func (u update) beginBackup(request *pb.BackupRequest_Begin) error {
 		return wire.Denied(syscall.EBUSY, "shard %d is being added: try again when it is ready", u.roster.Shards)
 	case len(kept) >= wire.MaxBackups:
 		return wire.Denied(syscall.ENOSPC, "the stores keep the data of %d backups, which is the limit: see 'realmfs backup expire'", wire.MaxBackups)
+	case u.lacksAlert(u.openShards()):
+		return wire.Unavailable("a shard does not answer: see 'realmfs status'")
 	}
 	u.setBackups(append(kept, &pb.Backup{
 		Position: u.next(), Time: u.time, Destination: request.Destination, Nonce: request.Nonce, Shards: u.roster.Shards,

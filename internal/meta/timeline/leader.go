@@ -72,6 +72,7 @@ type leader struct {
 	pacer         placement.Pacer // Only tendMap uses it.
 	activity      activity.Board
 	drivers       drivers
+	alerts        alerts
 	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
@@ -94,7 +95,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
-		complaints: map[realm.Session]complaint{},
+		complaints: map[realm.Session]complaint{}, alerts: alerts{byShard: map[uint32]*shardAlert{}},
 	}
 	for l.beginReign() != nil || l.adoptRestoredRoster() != nil || l.adoptRoster() != nil ||
 		l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
@@ -103,6 +104,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		}
 	}
 	defer l.endSeeding()
+	defer l.alerts.wait()
 	defer l.drivers.wait()
 	defer l.expiries.Wait()
 	clock := schedule.NewClock(l.router, keeper{l}, l.log)

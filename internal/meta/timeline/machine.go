@@ -160,6 +160,8 @@ type update struct {
 	state  *kv.State
 	time   int64
 	caller *pb.Holder
+
+	alerted *pb.TimelineCommand_Alerted
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.
@@ -177,7 +179,7 @@ func (m *Machine) Skip(state *kv.State, index uint64, encoded []byte) {
 }
 
 func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, command *pb.TimelineCommand) any {
-	u := update{m, state, command.Time, command.Caller}
+	u := update{m, state, command.Time, command.Caller, command.Alerted}
 	state.Omit(omittedAt[m.level()])
 	defer kv.Put(state, totalsKey, m.totals)
 	if reign := command.GetReign(); reign != 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -30,14 +31,18 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 	var newest *pb.Snapshot
 	var era uint64
 	var allowed bool
+	var shards []uint32
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		choice.Position, newest, era, allowed = m.totals.Position, m.pins.newest(request.Dir), m.era(), inside(state, wire.Caller(ctx), request.Dir)
+		if m.level() >= level.Three {
+			shards = readDir(state, request.Dir).GetShards()
+		}
 	})
 	if !allowed {
 		return nil, wire.Refused(syscall.EACCES)
 	} else if newest.GetSequence() <= era { // A recovery changes trees in ways of its own.
-		return choice, nil
+		return choice, l.checkAnswering(ctx, shards)
 	}
 	changed, err := l.pinChecks.share(ctx, newest.Sequence, choice.Position, func(position uint64) (bool, error) {
 		return l.hasChanged(ctx, newest, position)
@@ -50,6 +55,15 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 		choice.Unchanged = newest.Sequence
 	}
 	return choice, nil
+}
+
+// checkAnswering lets a client wait for a shard that is down before it takes a pin, since it takes one at a time.
+func (l *leader) checkAnswering(ctx context.Context, shards []uint32) error {
+	answered, end := l.alert(ctx, shards, false)
+	if end(); len(answered) < len(shards) {
+		return wire.Unavailable("a shard of the directory does not answer")
+	}
+	return nil
 }
 
 // hasChanged asks a pin's shards whether anything below its directory has changed since it was taken.

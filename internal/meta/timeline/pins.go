@@ -51,13 +51,7 @@ func (u update) holdPins(request *pb.HoldPinsRequest) any {
 
 // takePin returns a pin that has all that was confirmed before the choice was asked for.
 func (u update) takePin(choice *pb.PinChoice, holds *pb.PinHolds) (*pb.Snapshot, syscall.Errno) {
-	pin, held := u.pins.newest(choice.Dir), u.pins.credentials[holds.Credential]
-	if pin != nil && pin.Sequence <= choice.Position && pin.Sequence != choice.Unchanged {
-		pin = nil
-	}
-	if pin != nil && u.level() >= level.Three && !staysWith(pin, wire.DecodeHolder(u.caller).Subtrees) {
-		pin = nil
-	}
+	pin, held := u.pinToShare(choice, wire.DecodeHolder(u.caller).Subtrees), u.pins.credentials[holds.Credential]
 	switch {
 	case u.outside(choice.Dir):
 		return nil, syscall.EACCES
@@ -67,10 +61,19 @@ func (u update) takePin(choice *pb.PinChoice, holds *pb.PinHolds) (*pb.Snapshot,
 		return nil, syscall.EDQUOT
 	case pin != nil:
 		return pin, 0
-	case u.delaysSnapshotOf(choice.Dir):
+	case u.delaysSnapshotOf(choice.Dir), u.lacksAlert(readDir(u.state, choice.Dir).Shards):
 		return nil, syscall.EAGAIN
 	}
 	return u.createPin(choice.Dir, choice.Except), 0
+}
+
+// pinToShare returns nil if a caller with these subtrees needs a new one.
+func (m *Machine) pinToShare(choice *pb.PinChoice, subtrees []realm.Ino) *pb.Snapshot {
+	pin := m.pins.newest(choice.Dir)
+	if pin == nil || pin.Sequence <= choice.Position && pin.Sequence != choice.Unchanged || m.level() >= level.Three && !staysWith(pin, subtrees) {
+		return nil
+	}
+	return pin
 }
 
 // staysWith reports whether a caller with these subtrees can read a pin wherever its directory goes. One that was taken before the

@@ -210,7 +210,8 @@ func (u update) takeUndo(job *pb.Restore) any {
 		u.abortRestore(job, syscall.ECANCELED)
 		return wire.Refused(syscall.ECANCELED)
 	}
-	if !u.under(job.Target.Dir, undo.Dir) { // The target has been moved meanwhile.
+	// The target may have been moved meanwhile. Nor must it stay frozen for a silent shard that holds only its neighbours.
+	if !u.under(job.Target.Dir, undo.Dir) || u.lacksAlert(readDir(u.state, undo.Dir).GetShards()) {
 		undo.Dir = job.Target.Dir
 	}
 	errno := syscall.Errno(u.createSnapshot(undo).Errno)

@@ -74,6 +74,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.TimelineStatus, (*leader).status)
 	handle(s, wire.Follow, (*leader).follow)
 	handle(s, wire.Decide, (*leader).decide)
+	handle(s, wire.Impending, (*leader).impending)
 	handle(s, wire.Reach, (*leader).reach)
 	handle(s, wire.Roster, (*leader).latestRoster)
 	handle(s, wire.ReportMeta, (*leader).reportMeta)
@@ -138,17 +139,24 @@ func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand)
 	if caller := wire.Caller(ctx); caller.Role != 0 {
 		command.Caller = wire.EncodeHolder(caller)
 	}
-	names := deletedBy(command)
-	if len(names) == 0 {
-		return replica.Ask[R](ctx, l.group, kv.Encode(nil, command))
+	// Nothing may be promised, and no alert may end, until the command is applied, even if its caller gives up.
+	until := ctx
+	if names := deletedBy(command); len(names) > 0 {
+		free, end := l.snapshotTerms.beginDeleting(names)
+		defer end()
+		if wait := time.Until(free); wait > 0 && wire.Sleep(ctx, wait) != nil || ctx.Err() != nil {
+			return nil, wire.Unavailable("a snapshot is still promised to its readers")
+		}
+		until = l.ctx
 	}
-	free, end := l.snapshotTerms.beginDeleting(names)
-	defer end()
-	if wait := time.Until(free); wait > 0 && wire.Sleep(ctx, wait) != nil || ctx.Err() != nil {
-		return nil, wire.Unavailable("a snapshot is still promised to its readers")
+	if end := l.alertFor(ctx, command); end != nil {
+		defer end()
+		if ctx.Err() != nil {
+			return nil, wire.Unavailable("a shard has not yet been told to expect the snapshot")
+		}
+		until = l.ctx
 	}
-	// Nothing may be promised until the command is applied, even if its caller gives up.
-	return replica.Ask[R](l.ctx, l.group, kv.Encode(nil, command))
+	return replica.Ask[R](until, l.group, kv.Encode(nil, command))
 }
 
 func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.SnapshotReply, error) {

@@ -39,7 +39,7 @@ func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
 	outcome := kv.Get[pb.SnapshotOutcome](u.state, tickets.Uint(ticket.Number))
 	if outcome == nil {
 		if outcome = do(); syscall.Errno(outcome.Errno) == syscall.EAGAIN {
-			return wire.Unavailable("a rollback or a clone is in the way")
+			return wire.Unavailable("a rollback or a clone is in the way, or a shard does not answer")
 		}
 		kv.Put(u.state, tickets.Uint(ticket.Number), outcome)
 	}
@@ -68,7 +68,7 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 		// Whoever is told that it exists must be able to read it.
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
 	}
-	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) {
+	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) || u.lacksAlert(dir.Shards) {
 		return refusal(syscall.EAGAIN)
 	}
 	snapshot.Sequence, snapshot.Shards = u.next(), dir.Shards

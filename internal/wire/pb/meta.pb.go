@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35, 0}
+	return file_meta_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -1350,6 +1350,146 @@ func (x *Milestone) GetShards() []uint32 {
 	return nil
 }
 
+type AlertRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlertRequest) Reset() {
+	*x = AlertRequest{}
+	mi := &file_meta_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlertRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlertRequest) ProtoMessage() {}
+
+func (x *AlertRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlertRequest.ProtoReflect.Descriptor instead.
+func (*AlertRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AlertRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+type ImpendingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImpendingRequest) Reset() {
+	*x = ImpendingRequest{}
+	mi := &file_meta_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImpendingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImpendingRequest) ProtoMessage() {}
+
+func (x *ImpendingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImpendingRequest.ProtoReflect.Descriptor instead.
+func (*ImpendingRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ImpendingRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type ImpendingReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`   // The timeline's, at some moment of the call.
+	Snapshots     bool                   `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"` // Some for which the shard has been alerted may come after that position.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImpendingReply) Reset() {
+	*x = ImpendingReply{}
+	mi := &file_meta_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImpendingReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImpendingReply) ProtoMessage() {}
+
+func (x *ImpendingReply) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImpendingReply.ProtoReflect.Descriptor instead.
+func (*ImpendingReply) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ImpendingReply) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ImpendingReply) GetSnapshots() bool {
+	if x != nil {
+		return x.Snapshots
+	}
+	return false
+}
+
 // Flush asks those who write under a directory to commit their logs.
 type FlushRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1364,7 +1504,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1516,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1529,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FlushRequest) GetHeader() *Header {
@@ -1421,9 +1561,10 @@ func (x *FlushRequest) GetCloser() uint64 {
 }
 
 type TimelineCommand struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Time   int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Caller *Holder                `protobuf:"bytes,70,opt,name=caller,proto3" json:"caller,omitempty"` // Unset for the timeline's own commands.
+	state   protoimpl.MessageState   `protogen:"open.v1"`
+	Time    int64                    `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Caller  *Holder                  `protobuf:"bytes,70,opt,name=caller,proto3" json:"caller,omitempty"`    // Unset for the timeline's own commands.
+	Alerted *TimelineCommand_Alerted `protobuf:"bytes,780,opt,name=alerted,proto3" json:"alerted,omitempty"` // From level 3 on. If it is set, the command takes no snapshot that has any other shard.
 	// Types that are valid to be assigned to What:
 	//
 	//	*TimelineCommand_Open
@@ -1460,7 +1601,7 @@ type TimelineCommand struct {
 
 func (x *TimelineCommand) Reset() {
 	*x = TimelineCommand{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1613,7 @@ func (x *TimelineCommand) String() string {
 func (*TimelineCommand) ProtoMessage() {}
 
 func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1626,7 @@ func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand.ProtoReflect.Descriptor instead.
 func (*TimelineCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimelineCommand) GetTime() int64 {
@@ -1498,6 +1639,13 @@ func (x *TimelineCommand) GetTime() int64 {
 func (x *TimelineCommand) GetCaller() *Holder {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *TimelineCommand) GetAlerted() *TimelineCommand_Alerted {
+	if x != nil {
+		return x.Alerted
 	}
 	return nil
 }
@@ -1930,7 +2078,7 @@ type FlushProgress struct {
 
 func (x *FlushProgress) Reset() {
 	*x = FlushProgress{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2090,7 @@ func (x *FlushProgress) String() string {
 func (*FlushProgress) ProtoMessage() {}
 
 func (x *FlushProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2103,7 @@ func (x *FlushProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushProgress.ProtoReflect.Descriptor instead.
 func (*FlushProgress) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FlushProgress) GetSession() uint64 {
@@ -1991,7 +2139,7 @@ type ShardSighting struct {
 
 func (x *ShardSighting) Reset() {
 	*x = ShardSighting{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2151,7 @@ func (x *ShardSighting) String() string {
 func (*ShardSighting) ProtoMessage() {}
 
 func (x *ShardSighting) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2164,7 @@ func (x *ShardSighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSighting.ProtoReflect.Descriptor instead.
 func (*ShardSighting) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardSighting) GetShard() uint32 {
@@ -2071,7 +2219,7 @@ type TimelineTotals struct {
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2231,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2244,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -2274,7 +2422,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2434,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2447,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -2362,7 +2510,7 @@ type TimelineDir struct {
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2522,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2535,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -2460,7 +2608,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2620,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2633,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Receipt) GetSession() uint64 {
@@ -2538,7 +2686,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2698,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2711,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoreRecord) GetSnapshot() *Snapshot {
@@ -2622,7 +2770,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2782,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2795,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -2721,7 +2869,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2881,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2894,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -3147,7 +3295,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3307,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3320,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -3379,7 +3527,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3539,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3552,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Vacancy) GetNumber() uint64 {
@@ -3462,7 +3610,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3622,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3635,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -3535,7 +3683,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3695,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3708,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3594,7 +3742,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3754,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3767,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -3821,7 +3969,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3981,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3994,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -3913,7 +4061,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4073,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4086,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3998,7 +4146,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4158,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4171,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -4079,7 +4227,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4239,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4252,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -4154,7 +4302,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4314,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4327,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -4292,7 +4440,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4452,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4465,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -4354,7 +4502,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4514,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4527,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -4429,7 +4577,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4589,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4602,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -4487,7 +4635,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4647,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4660,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -4533,7 +4681,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4693,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4706,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -4589,7 +4737,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4749,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4762,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -4663,7 +4811,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4823,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4870,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4734,7 +4882,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +4923,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4935,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +4984,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4996,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4902,7 +5050,7 @@ type Part_Tag struct {
 
 func (x *Part_Tag) Reset() {
 	*x = Part_Tag{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4914,7 +5062,7 @@ func (x *Part_Tag) String() string {
 func (*Part_Tag) ProtoMessage() {}
 
 func (x *Part_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5102,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5114,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5007,7 +5155,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5167,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5214,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5078,7 +5226,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5091,7 +5239,7 @@ func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Replan.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Replan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15, 0}
+	return file_meta_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *TimelineCommand_Replan) GetBase() uint64 {
@@ -5108,6 +5256,50 @@ func (x *TimelineCommand_Replan) GetChange() *MapChange {
 	return nil
 }
 
+type TimelineCommand_Alerted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineCommand_Alerted) Reset() {
+	*x = TimelineCommand_Alerted{}
+	mi := &file_meta_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineCommand_Alerted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineCommand_Alerted) ProtoMessage() {}
+
+func (x *TimelineCommand_Alerted) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineCommand_Alerted.ProtoReflect.Descriptor instead.
+func (*TimelineCommand_Alerted) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{18, 1}
+}
+
+func (x *TimelineCommand_Alerted) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // Branches counts its subdirectories of one height, which is how many levels
 // of directories are below them.
 type TimelineDir_Branches struct {
@@ -5120,7 +5312,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5324,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5337,7 @@ func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Branches.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Branches) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 0}
+	return file_meta_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *TimelineDir_Branches) GetHeight() uint32 {
@@ -5173,7 +5365,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5377,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5390,7 @@ func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 1}
+	return file_meta_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *TimelineDir_Move) GetPosition() uint64 {
@@ -5226,7 +5418,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +5430,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5443,7 @@ func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move_Stay.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move_Stay) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 1, 0}
+	return file_meta_proto_rawDescGZIP(), []int{23, 1, 0}
 }
 
 func (x *TimelineDir_Move_Stay) GetWithin() uint64 {
@@ -5285,7 +5477,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +5489,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +5502,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 0}
+	return file_meta_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -5386,7 +5578,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5590,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5603,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 1}
+	return file_meta_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -5437,7 +5629,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5641,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5654,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 2}
+	return file_meta_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -5481,7 +5673,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5493,7 +5685,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5506,7 +5698,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 3}
+	return file_meta_proto_rawDescGZIP(), []int{27, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -5526,7 +5718,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5730,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5743,7 @@ func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 4}
+	return file_meta_proto_rawDescGZIP(), []int{27, 4}
 }
 
 func (x *ShardCommand_Void) GetRestore() uint64 {
@@ -5580,7 +5772,7 @@ type ShardCommand_ListTerms struct {
 
 func (x *ShardCommand_ListTerms) Reset() {
 	*x = ShardCommand_ListTerms{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5592,7 +5784,7 @@ func (x *ShardCommand_ListTerms) String() string {
 func (*ShardCommand_ListTerms) ProtoMessage() {}
 
 func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5605,7 +5797,7 @@ func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_ListTerms.ProtoReflect.Descriptor instead.
 func (*ShardCommand_ListTerms) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 5}
+	return file_meta_proto_rawDescGZIP(), []int{27, 5}
 }
 
 func (x *ShardCommand_ListTerms) GetAdd() []uint64 {
@@ -5639,7 +5831,7 @@ type ShardCommand_Reported struct {
 
 func (x *ShardCommand_Reported) Reset() {
 	*x = ShardCommand_Reported{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5651,7 +5843,7 @@ func (x *ShardCommand_Reported) String() string {
 func (*ShardCommand_Reported) ProtoMessage() {}
 
 func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5664,7 +5856,7 @@ func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reported.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reported) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 6}
+	return file_meta_proto_rawDescGZIP(), []int{27, 6}
 }
 
 func (x *ShardCommand_Reported) GetParts() []*ShardCommand_Reported_Part {
@@ -5686,7 +5878,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5698,7 +5890,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5711,7 +5903,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{27, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -5752,7 +5944,7 @@ type ShardCommand_Reported_Part struct {
 
 func (x *ShardCommand_Reported_Part) Reset() {
 	*x = ShardCommand_Reported_Part{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5764,7 +5956,7 @@ func (x *ShardCommand_Reported_Part) String() string {
 func (*ShardCommand_Reported_Part) ProtoMessage() {}
 
 func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5777,7 +5969,7 @@ func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reported_Part.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reported_Part) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 6, 0}
+	return file_meta_proto_rawDescGZIP(), []int{27, 6, 0}
 }
 
 func (x *ShardCommand_Reported_Part) GetShard() uint32 {
@@ -5804,7 +5996,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5816,7 +6008,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5829,7 +6021,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 0}
+	return file_meta_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -5861,7 +6053,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +6065,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +6078,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29, 0}
+	return file_meta_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -5948,7 +6140,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5960,7 +6152,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5973,7 +6165,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29, 1}
+	return file_meta_proto_rawDescGZIP(), []int{32, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -5996,7 +6188,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6008,7 +6200,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6021,7 +6213,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29, 2}
+	return file_meta_proto_rawDescGZIP(), []int{32, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -6182,16 +6374,23 @@ const file_meta_proto_rawDesc = "" +
 	"credential\"?\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"{\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"7\n" +
+	"\fAlertRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"(\n" +
+	"\x10ImpendingRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"J\n" +
+	"\x0eImpendingReply\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
+	"\tsnapshots\x18\x02 \x01(\bR\tsnapshots\"{\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x17\n" +
 	"\x06recall\x18\xf6\x04 \x01(\bR\x06recall\x12\x17\n" +
-	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xd8\n" +
-	"\n" +
+	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xb8\v\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
-	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
+	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x12;\n" +
+	"\aalerted\x18\x8c\x06 \x01(\v2 .realmfs.TimelineCommand.AlertedR\aalerted\x121\n" +
 	"\x04open\x18\x02 \x01(\v2\x1b.realmfs.OpenSessionRequestH\x00R\x04open\x12.\n" +
 	"\x03end\x18\x03 \x01(\v2\x1a.realmfs.EndSessionRequestH\x00R\x03end\x128\n" +
 	"\x06create\x18\x04 \x01(\v2\x1e.realmfs.CreateSnapshotRequestH\x00R\x06create\x128\n" +
@@ -6221,7 +6420,9 @@ const file_meta_proto_rawDesc = "" +
 	"\arenewed\x18\xf7\x04 \x01(\x04H\x00R\arenewed\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
-	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
+	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06change\x1a!\n" +
+	"\aAlerted\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shardsB\x06\n" +
 	"\x04what\"c\n" +
 	"\rFlushProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
@@ -6542,7 +6743,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6559,253 +6760,259 @@ var file_meta_proto_goTypes = []any{
 	(*Events)(nil),                         // 12: realmfs.Events
 	(*Seed)(nil),                           // 13: realmfs.Seed
 	(*Milestone)(nil),                      // 14: realmfs.Milestone
-	(*FlushRequest)(nil),                   // 15: realmfs.FlushRequest
-	(*TimelineCommand)(nil),                // 16: realmfs.TimelineCommand
-	(*FlushProgress)(nil),                  // 17: realmfs.FlushProgress
-	(*ShardSighting)(nil),                  // 18: realmfs.ShardSighting
-	(*TimelineTotals)(nil),                 // 19: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 20: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 21: realmfs.TimelineDir
-	(*Receipt)(nil),                        // 22: realmfs.Receipt
-	(*RestoreRecord)(nil),                  // 23: realmfs.RestoreRecord
-	(*SnapshotOutcome)(nil),                // 24: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 25: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 26: realmfs.ShardTotals
-	(*Vacancy)(nil),                        // 27: realmfs.Vacancy
-	(*ShardSession)(nil),                   // 28: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 29: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 30: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 31: realmfs.EraStart
-	(*Mend)(nil),                           // 32: realmfs.Mend
-	(*ShardMend)(nil),                      // 33: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 34: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 35: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 36: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 37: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 38: realmfs.TreeLink
-	(*Locks)(nil),                          // 39: realmfs.Locks
-	(*Remains)(nil),                        // 40: realmfs.Remains
-	(*Relayed)(nil),                        // 41: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 42: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 43: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 44: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 45: realmfs.Part.LinkEdit
-	(*Part_Tag)(nil),                       // 46: realmfs.Part.Tag
-	(*Seed_Mark)(nil),                      // 47: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 48: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 49: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 50: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 51: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 52: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 53: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 54: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 55: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 56: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 57: realmfs.ShardCommand.Void
-	(*ShardCommand_ListTerms)(nil),         // 58: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Reported)(nil),          // 59: realmfs.ShardCommand.Reported
-	(*ShardCommand_Delivered_Stretch)(nil), // 60: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardCommand_Reported_Part)(nil),     // 61: realmfs.ShardCommand.Reported.Part
-	(*ShardSession_Lane)(nil),              // 62: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 63: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 64: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 65: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 66: realmfs.Snapshot
-	(*MapChange)(nil),                      // 67: realmfs.MapChange
-	(*Quota)(nil),                          // 68: realmfs.Quota
-	(*Backups)(nil),                        // 69: realmfs.Backups
-	(*Restore)(nil),                        // 70: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 71: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 72: realmfs.EditCounts
-	(*Inode)(nil),                          // 73: realmfs.Inode
-	(*Changes)(nil),                        // 74: realmfs.Changes
-	(*Reservation)(nil),                    // 75: realmfs.Reservation
-	(*Header)(nil),                         // 76: realmfs.Header
-	(*LogPoint)(nil),                       // 77: realmfs.LogPoint
-	(*Holder)(nil),                         // 78: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 79: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 80: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 81: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 82: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 83: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 84: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 85: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 86: realmfs.KeepRequest
-	(*Chore)(nil),                          // 87: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 88: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 89: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 90: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 91: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 92: realmfs.Recovery
-	(*Session)(nil),                        // 93: realmfs.Session
-	(*Place)(nil),                          // 94: realmfs.Place
-	(*Schedule)(nil),                       // 95: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 96: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 97: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 98: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 99: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 100: realmfs.StripeCommand
-	(*Mark)(nil),                           // 101: realmfs.Mark
-	(*Outcome)(nil),                        // 102: realmfs.Outcome
-	(*Empty)(nil),                          // 103: realmfs.Empty
-	(*TreeEdit)(nil),                       // 104: realmfs.TreeEdit
-	(*Lock)(nil),                           // 105: realmfs.Lock
-	(*Entry)(nil),                          // 106: realmfs.Entry
+	(*AlertRequest)(nil),                   // 15: realmfs.AlertRequest
+	(*ImpendingRequest)(nil),               // 16: realmfs.ImpendingRequest
+	(*ImpendingReply)(nil),                 // 17: realmfs.ImpendingReply
+	(*FlushRequest)(nil),                   // 18: realmfs.FlushRequest
+	(*TimelineCommand)(nil),                // 19: realmfs.TimelineCommand
+	(*FlushProgress)(nil),                  // 20: realmfs.FlushProgress
+	(*ShardSighting)(nil),                  // 21: realmfs.ShardSighting
+	(*TimelineTotals)(nil),                 // 22: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 23: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 24: realmfs.TimelineDir
+	(*Receipt)(nil),                        // 25: realmfs.Receipt
+	(*RestoreRecord)(nil),                  // 26: realmfs.RestoreRecord
+	(*SnapshotOutcome)(nil),                // 27: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 28: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 29: realmfs.ShardTotals
+	(*Vacancy)(nil),                        // 30: realmfs.Vacancy
+	(*ShardSession)(nil),                   // 31: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 32: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 33: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 34: realmfs.EraStart
+	(*Mend)(nil),                           // 35: realmfs.Mend
+	(*ShardMend)(nil),                      // 36: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 37: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 38: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 39: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 40: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 41: realmfs.TreeLink
+	(*Locks)(nil),                          // 42: realmfs.Locks
+	(*Remains)(nil),                        // 43: realmfs.Remains
+	(*Relayed)(nil),                        // 44: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 45: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 46: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 47: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 48: realmfs.Part.LinkEdit
+	(*Part_Tag)(nil),                       // 49: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 50: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 51: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 52: realmfs.TimelineCommand.Replan
+	(*TimelineCommand_Alerted)(nil),        // 53: realmfs.TimelineCommand.Alerted
+	(*TimelineDir_Branches)(nil),           // 54: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 55: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 56: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 57: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 58: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 59: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 60: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 61: realmfs.ShardCommand.Void
+	(*ShardCommand_ListTerms)(nil),         // 62: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Reported)(nil),          // 63: realmfs.ShardCommand.Reported
+	(*ShardCommand_Delivered_Stretch)(nil), // 64: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardCommand_Reported_Part)(nil),     // 65: realmfs.ShardCommand.Reported.Part
+	(*ShardSession_Lane)(nil),              // 66: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 67: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 68: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 69: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 70: realmfs.Snapshot
+	(*MapChange)(nil),                      // 71: realmfs.MapChange
+	(*Quota)(nil),                          // 72: realmfs.Quota
+	(*Backups)(nil),                        // 73: realmfs.Backups
+	(*Restore)(nil),                        // 74: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 75: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 76: realmfs.EditCounts
+	(*Inode)(nil),                          // 77: realmfs.Inode
+	(*Changes)(nil),                        // 78: realmfs.Changes
+	(*Reservation)(nil),                    // 79: realmfs.Reservation
+	(*Header)(nil),                         // 80: realmfs.Header
+	(*LogPoint)(nil),                       // 81: realmfs.LogPoint
+	(*Holder)(nil),                         // 82: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 83: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 84: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 85: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 86: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 87: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 88: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 89: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 90: realmfs.KeepRequest
+	(*Chore)(nil),                          // 91: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 92: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 93: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 94: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 95: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 96: realmfs.Recovery
+	(*Session)(nil),                        // 97: realmfs.Session
+	(*Place)(nil),                          // 98: realmfs.Place
+	(*Schedule)(nil),                       // 99: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 100: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 101: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 102: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 103: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 104: realmfs.StripeCommand
+	(*Mark)(nil),                           // 105: realmfs.Mark
+	(*Outcome)(nil),                        // 106: realmfs.Outcome
+	(*Empty)(nil),                          // 107: realmfs.Empty
+	(*TreeEdit)(nil),                       // 108: realmfs.TreeEdit
+	(*Lock)(nil),                           // 109: realmfs.Lock
+	(*Entry)(nil),                          // 110: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	66,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	70,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	67,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	71,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	68,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	33,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	72,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	36,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	66,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	69,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	70,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	42,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	71,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	72,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	70,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	73,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	74,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	45,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	75,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	76,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	42,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	73,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
-	43,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	44,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	45,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	74,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
-	46,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	75,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	45,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	77,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	46,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	47,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	48,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	78,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	49,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	79,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
 	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	76,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	80,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	47,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	77,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	77,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	50,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	81,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	81,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
-	31,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	77,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	47,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	47,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	42,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	66,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	48,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	67,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	68,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	76,  // 41: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	78,  // 42: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	79,  // 43: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	80,  // 44: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	81,  // 45: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	82,  // 46: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 47: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	83,  // 48: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	49,  // 49: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	84,  // 50: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	85,  // 51: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	86,  // 52: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	18,  // 53: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	87,  // 54: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	88,  // 55: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	89,  // 56: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	30,  // 57: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	90,  // 58: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	91,  // 59: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	17,  // 60: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	77,  // 61: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	92,  // 62: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	69,  // 63: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	93,  // 64: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 65: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	17,  // 66: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	50,  // 67: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	51,  // 68: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	71,  // 69: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	66,  // 70: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 71: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	66,  // 72: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	94,  // 73: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	94,  // 74: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 75: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	66,  // 76: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	66,  // 77: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 78: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	95,  // 79: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	66,  // 80: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	78,  // 81: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 82: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	96,  // 83: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 84: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	53,  // 85: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	55,  // 86: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	56,  // 87: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	97,  // 88: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	77,  // 89: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	98,  // 90: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	57,  // 91: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	99,  // 92: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	99,  // 93: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	100, // 94: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	58,  // 95: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	59,  // 96: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	101, // 97: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	47,  // 98: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	62,  // 99: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 100: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	102, // 101: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	65,  // 102: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	64,  // 103: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	63,  // 104: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	32,  // 105: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	103, // 106: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	70,  // 107: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	77,  // 108: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	77,  // 109: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	67,  // 110: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	68,  // 111: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	69,  // 112: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	104, // 113: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	66,  // 114: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	66,  // 115: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	33,  // 116: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	42,  // 117: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 118: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	66,  // 119: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	73,  // 120: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	76,  // 121: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	67,  // 122: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	71,  // 123: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	66,  // 124: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	76,  // 125: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 126: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	44,  // 127: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	73,  // 128: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	42,  // 129: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	66,  // 130: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	105, // 131: realmfs.Locks.locks:type_name -> realmfs.Lock
-	73,  // 132: realmfs.Remains.inode:type_name -> realmfs.Inode
-	78,  // 133: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	106, // 134: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 135: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	67,  // 136: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	52,  // 137: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	75,  // 138: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	54,  // 139: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	60,  // 140: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	61,  // 141: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	68,  // 142: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 143: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	67,  // 144: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	71,  // 145: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	94,  // 146: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	33,  // 147: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	148, // [148:148] is the sub-list for method output_type
-	148, // [148:148] is the sub-list for method input_type
-	148, // [148:148] is the sub-list for extension type_name
-	148, // [148:148] is the sub-list for extension extendee
-	0,   // [0:148] is the sub-list for field type_name
+	34,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
+	81,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	50,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	50,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	45,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	70,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	51,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	71,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
+	72,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	80,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	80,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	82,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	53,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	83,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	84,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	85,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	86,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 49: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	87,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	52,  // 51: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	88,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	89,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	90,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	21,  // 55: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	91,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	92,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	93,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	33,  // 59: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	94,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	95,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	20,  // 62: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	81,  // 63: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	96,  // 64: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	73,  // 65: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	97,  // 66: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 67: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	20,  // 68: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	54,  // 69: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	55,  // 70: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	75,  // 71: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	70,  // 72: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 73: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	70,  // 74: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	98,  // 75: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	98,  // 76: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 77: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	70,  // 78: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	70,  // 79: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 80: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	99,  // 81: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	70,  // 82: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	82,  // 83: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 84: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	100, // 85: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 86: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	57,  // 87: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	59,  // 88: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	60,  // 89: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	101, // 90: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	81,  // 91: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	102, // 92: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	61,  // 93: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	103, // 94: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	103, // 95: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	104, // 96: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	62,  // 97: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	63,  // 98: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	105, // 99: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	50,  // 100: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	66,  // 101: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 102: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	106, // 103: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	69,  // 104: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	68,  // 105: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	67,  // 106: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	35,  // 107: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	107, // 108: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	74,  // 109: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	81,  // 110: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	81,  // 111: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	71,  // 112: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	72,  // 113: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	73,  // 114: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	108, // 115: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	70,  // 116: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	70,  // 117: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	36,  // 118: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	45,  // 119: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 120: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	70,  // 121: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	77,  // 122: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	80,  // 123: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	71,  // 124: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	75,  // 125: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	70,  // 126: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	80,  // 127: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 128: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	47,  // 129: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	77,  // 130: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	45,  // 131: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	70,  // 132: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	109, // 133: realmfs.Locks.locks:type_name -> realmfs.Lock
+	77,  // 134: realmfs.Remains.inode:type_name -> realmfs.Inode
+	82,  // 135: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	110, // 136: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 137: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	71,  // 138: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	56,  // 139: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	79,  // 140: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	58,  // 141: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	64,  // 142: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	65,  // 143: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	72,  // 144: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 145: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	71,  // 146: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	75,  // 147: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	98,  // 148: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	36,  // 149: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	150, // [150:150] is the sub-list for method output_type
+	150, // [150:150] is the sub-list for method input_type
+	150, // [150:150] is the sub-list for extension type_name
+	150, // [150:150] is the sub-list for extension extendee
+	0,   // [0:150] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6837,7 +7044,7 @@ func file_meta_proto_init() {
 		(*Event_Level)(nil),
 		(*Event_Backups)(nil),
 	}
-	file_meta_proto_msgTypes[15].OneofWrappers = []any{
+	file_meta_proto_msgTypes[18].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
 		(*TimelineCommand_End)(nil),
 		(*TimelineCommand_Create)(nil),
@@ -6866,7 +7073,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Flushing)(nil),
 		(*TimelineCommand_Renewed)(nil),
 	}
-	file_meta_proto_msgTypes[24].OneofWrappers = []any{
+	file_meta_proto_msgTypes[27].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -6890,8 +7097,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_Reported_)(nil),
 		(*ShardCommand_Count)(nil),
 	}
-	file_meta_proto_msgTypes[25].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[29].OneofWrappers = []any{
+	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[32].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -6904,14 +7111,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[34].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   65,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
