@@ -41,7 +41,7 @@ func main() {
 	flag.Uint64Var(&o.from, "from", 1, "the first seed")
 	flag.Uint64Var(&o.count, "count", 1, "how many seeds")
 	flag.IntVar(&o.jobs, "jobs", runtime.GOMAXPROCS(0), "how many to run at once")
-	flag.StringVar(&o.test, "test", "TestFaults", "TestFaults, TestModel, TestRestores, TestGrowth, TestStandIns, TestQuotas, TestLeases, TestLeasesWithoutTerms, TestOwnChanges, TestLanes, TestHoles, TestHolesUnderFaults, TestIndexElsewhere, TestRecoveries, TestBackups, TestCoding, TestCodedBackups, TestCodedRecoveries, TestStoreChanges, TestAbsences or TestNearlyFullStores")
+	flag.StringVar(&o.test, "test", "TestFaults", "TestFaults, TestModel, TestRelay, TestRestores, TestGrowth, TestStandIns, TestQuotas, TestLeases, TestLeasesWithoutTerms, TestOwnChanges, TestLanes, TestHoles, TestHolesUnderFaults, TestIndexElsewhere, TestRecoveries, TestBackups, TestCoding, TestCodedBackups, TestCodedRecoveries, TestStoreChanges, TestAbsences or TestNearlyFullStores")
 	flag.BoolVar(&o.twice, "twice", false, "run each seed twice, and fail unless the traces are the same")
 	flag.BoolVar(&o.verbose, "v", false, "print each run's operations, faults and server logs")
 	flag.Parse()

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Shows that the tests of the read leases (R17) and of pins (R19) can fail. Applies each patch of this directory, or
+# Shows that the tests of snapshots (R2), read leases (R17) and pins (R19) can fail. Applies each patch of this directory, or
 # those given, to a copy of the last commit. A patch starts with the package and the test that must
 # then fail. With SEEDS set, the script also tells how many of so many seeds of TestLeases fail.
 # Some tests meet their bug only in some orders of goroutines, so each has up to five tries.
