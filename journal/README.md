@@ -405,7 +405,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Open |
 | [With `--kernel-cache`, a short pause gave old names, modes and bytes](bug-kernel-cache-is-wrong-after-a-pause.md) | Fixed |
 | [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Fixed |
-| [A snapshot can have a later change without an earlier one](bug-snapshot-is-not-one-point-in-time.md) | Open |
+| [A snapshot could have a later change without an earlier one](bug-snapshot-is-not-one-point-in-time.md) | Fixed |
 | [One id rolled back twice, if the library had used it first](bug-library-one-id-rolls-back-twice.md) | Fixed |
 | [After a recovery, `status` said that clients were served while mounts waited](bug-fix-status-says-served-while-mounts-wait.md) | Fixed |
 | [After a pause that its clocks did not show, an open descriptor read bytes that were overwritten long before](bug-paused-vm-reads-old-bytes.md) | Fixed |

@@ -51,11 +51,13 @@ func TestASnapshotHasNoResultWithoutTheFrameThatWasConfirmedBeforeIt(t *testing.
 
 func (c *Cluster) isOfSecondCrew(node string) bool { return slices.Contains(Names(c.Metas[3:]), node) }
 
-// deafenSecondCrew lets it hear of no event for ten seconds. It answers and makes all other calls.
+// deafenSecondCrew lets it hear of no event for ten seconds. Nor can a client bring it the position from a heartbeat.
 func (c *Cluster) deafenSecondCrew() {
 	until := time.Now().Add(wire.LongPoll + 10*time.Second)
 	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
-		return simnet.Fate{DropRequest: call.Request.Method == wire.Follow.ID && c.isOfSecondCrew(call.From) && time.Now().Before(until)}
+		method := call.Request.Method
+		bringsNews := method == wire.Follow.ID && c.isOfSecondCrew(call.From) || method == wire.Heartbeat.ID
+		return simnet.Fate{DropRequest: bringsNews && time.Now().Before(until)}
 	})
 	time.Sleep(wire.LongPoll + time.Second) // This ends the polls that began before the hook.
 }
