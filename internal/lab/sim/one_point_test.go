@@ -56,7 +56,8 @@ func (c *Cluster) deafenSecondCrew() {
 	until := time.Now().Add(wire.LongPoll + 10*time.Second)
 	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
 		method := call.Request.Method
-		bringsNews := method == wire.Follow.ID && c.isOfSecondCrew(call.From) || method == wire.Heartbeat.ID
+		const relay = 3 // After a while, a call is tried through another node.
+		bringsNews := (method == wire.Follow.ID || method == relay) && c.isOfSecondCrew(call.From) || method == wire.Heartbeat.ID
 		return simnet.Fate{DropRequest: bringsNews && time.Now().Before(until)}
 	})
 	time.Sleep(wire.LongPoll + time.Second) // This ends the polls that began before the hook.
