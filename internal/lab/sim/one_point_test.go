@@ -57,7 +57,7 @@ func (c *Cluster) deafenSecondCrew() {
 	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
 		method := call.Request.Method
 		const relay = 3 // After a while, a call is tried through another node.
-		bringsNews := (method == wire.Follow.ID || method == relay) && c.isOfSecondCrew(call.From) || method == wire.Heartbeat.ID
+		bringsNews := method == wire.Follow.ID && c.isOfSecondCrew(call.From) || method == relay || method == wire.Heartbeat.ID
 		return simnet.Fate{DropRequest: bringsNews && time.Now().Before(until)}
 	})
 	time.Sleep(wire.LongPoll + time.Second) // This ends the polls that began before the hook.

@@ -70,13 +70,6 @@ func (m *Machine) shardsToAlert(state pebble.Reader, command *pb.TimelineCommand
 	return readDir(state, dir).GetShards(), true
 }
 
-func (m *Machine) openShards() (shards []uint32) {
-	for shard := range m.roster.GetOpen() {
-		shards = append(shards, shard+1)
-	}
-	return shards
-}
-
 // alertFor readies a command that may take a snapshot. For any other it returns nil. The shards stay on
 // alert until end is called, which must not be while the command may yet be applied in this leadership.
 func (l *leader) alertFor(ctx context.Context, command *pb.TimelineCommand) (end func()) {

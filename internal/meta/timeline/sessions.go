@@ -182,12 +182,15 @@ func (l *leader) succeeds(ctx context.Context, request *pb.EndSessionRequest) bo
 }
 
 // openShards returns the shards that may hold inodes.
+func (m *Machine) openShards() (shards []uint32) {
+	for shard := range m.roster.GetOpen() {
+		shards = append(shards, shard+1)
+	}
+	return shards
+}
+
 func (l *leader) openShards() (shards []uint32) {
-	l.group.View(func(pebble.Reader) {
-		for shard := range l.machine.roster.Open {
-			shards = append(shards, shard+1)
-		}
-	})
+	l.group.View(func(pebble.Reader) { shards = l.machine.openShards() })
 	return shards
 }
 
