@@ -51,16 +51,18 @@ func TestASnapshotHasNoResultWithoutTheFrameThatWasConfirmedBeforeIt(t *testing.
 
 func (c *Cluster) isOfSecondCrew(node string) bool { return slices.Contains(Names(c.Metas[3:]), node) }
 
-// deafenSecondCrew lets it hear of no event for ten seconds. Nor can a client bring it the position from a heartbeat.
+// deafenSecondCrew lets it hear of no event for a long poll. Nor can a client bring it the position from a heartbeat.
 func (c *Cluster) deafenSecondCrew() {
-	until := time.Now().Add(wire.LongPoll + 10*time.Second)
-	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
-		method := call.Request.Method
-		const relay = 3 // After a while, a call is tried through another node.
-		bringsNews := method == wire.Follow.ID && c.isOfSecondCrew(call.From) || method == relay || method == wire.Heartbeat.ID
-		return simnet.Fate{DropRequest: bringsNews && time.Now().Before(until)}
+	late := make(chan struct{})
+	time.AfterFunc(wire.LongPoll, func() { close(late) })
+	c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+		if method := call.Request.Method; method == wire.Follow.ID && c.isOfSecondCrew(call.From) || method == wire.Heartbeat.ID {
+			fate.HoldReply = late
+		}
+		return fate
 	})
-	time.Sleep(wire.LongPoll + time.Second) // This ends the polls that began before the hook.
+	c.Connect("bystander") // Its session ends the polls that began before the hook.
+	time.Sleep(10 * time.Millisecond)
 }
 
 // A commit that the shard took before it had the snapshot would be in that.
@@ -91,16 +93,16 @@ func TestAShardThatLacksASnapshotTakesNoCommit(t *testing.T) {
 				task := c.Connect("task")
 				dir, err := task.FS().Resolve(ctx, shot.dirOnCrew(1))
 				must(err)
-				before := c.timelinePosition(ctx, must)
 				c.deafenSecondCrew()
+				before := c.timelinePosition(ctx, must)
 				taken := make(chan error, 1)
 				go func() { taken <- take(ctx, c, shot.render) }()
-				time.Sleep(time.Second)
+				time.Sleep(300 * time.Millisecond)
 				position := c.timelinePosition(ctx, must)
 				if position == before {
 					must(errors.New("nothing has entered the timeline"))
 				}
-				if kind == "snapshot" { // The next leader has been told nothing.
+				if kind == "schedule" { // Nobody repeats this request, so the next leader is told nothing.
 					c.Metas[slices.Index(Names(c.Metas), c.shardLeader(ctx, dir, must))].Kill()
 				}
 				must(errors.Join(c.changesOnlyFrom(ctx, position, task, dir), <-taken))
