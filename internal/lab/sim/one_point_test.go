@@ -51,12 +51,12 @@ func TestASnapshotHasNoResultWithoutTheFrameThatWasConfirmedBeforeIt(t *testing.
 
 func (c *Cluster) isOfSecondCrew(node string) bool { return slices.Contains(Names(c.Metas[3:]), node) }
 
-// deafenSecondCrew lets it hear of no event for a long poll. Nor can a client bring it the position from a heartbeat.
+// deafenSecondCrew lets it hear of no event for a long poll. Nor can the task bring it the position from a heartbeat.
 func (c *Cluster) deafenSecondCrew() {
 	late := make(chan struct{})
 	time.AfterFunc(wire.LongPoll, func() { close(late) })
 	c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
-		if method := call.Request.Method; method == wire.Follow.ID && c.isOfSecondCrew(call.From) || method == wire.Heartbeat.ID {
+		if method := call.Request.Method; method == wire.Follow.ID && c.isOfSecondCrew(call.From) || method == wire.Heartbeat.ID && call.From == "task" {
 			fate.HoldReply = late
 		}
 		return fate
