@@ -1,6 +1,6 @@
 # A snapshot waits for a shard that is down, though that holds nothing of it any more
 
-**State** Open.
+**State** Partly fixed: from level 3 on, unless the shard goes down before the timeline has asked it.
 
 **Found by** An independent tester of the metadata (a model). Line numbers are those of ced2b657.
 
@@ -17,11 +17,16 @@ A file of another shard is moved into a shot and out again. Later that shard's c
 **Cause** A directory's set of shards only grows (`extend` in `internal/meta/timeline/tree.go:152`), and `createSnapshot` waits for all of it.
 By reading, a subdirectory that was removed or moved away does the same, so a long-lived sequence comes to depend on every crew.
 
-**Proposed fix** Not tried. Let a shard leave a directory's set by a timeline entry, once its sum below it is zero and nothing of its is prepared there. Diffs use the set for the past too (`spread`), so they need one that still only grows.
-Or narrow Y10 to shards that have never held anything there. Undoing only a move that is taken back passes the script, and leaves removals.
+**Fix** After changes across shards, the timeline's leader goes through the directories, and asks each foreign shard for its sum below them. Where that is zero, a command notes that the shard has *left* (`timeline/leaving.go`).
+Snapshots, pins, `--flush` and schedules do without such a shard. Whatever brings it back clears the note all the way up, and a recovery voids all notes.
 
-By reading, that takes two steps, since an inode can arrive between a shard's answer and the entry: mark the shard as leaving, let `extend` clear the mark all the way up, and only then ask.
-The snapshot's own list must leave the shard out too, or a recovery would take it for remains. Every recovery must undo it all, and no restore may be under way.
-Nothing tells the timeline that a file has left, so something must also scan the directories. A mistake would let a late write into a snapshot.
+An inode can arrive between the shard's answer and the command. So the command reads the events since the answer's position, and passes over each directory that something has entered. It passes over all if a restore has run.
+Diffs, deletions, holds, reservations and a rollback's undo snapshot still use the set that only grows, since they concern the past too.
 
-**Test** `TestReproducers/meta-snapshot-waits-for-a-shard-it-has-left`, which is expected to fail.
+**Test** `leaving_test.go` in `internal/lab/sim`. Its first test fails without the fix, and its second if the command trusts the shard's answer. The first reproducer, with `--seats 3`, says "right".
+
+**Cost** While names keep changing across shards, the timeline's leader reads up to 8,000 directories a second in the background. Each `mkdir` climbs to the root once more.
+
+**What is left** The timeline learns of the leaving about 2 s later, and 1 s more for each 8,000 directories. No shard leaves while a rollback or a clone is under way.
+To know at once, it would have to count each shard's inodes in each directory from the decisions, and count them anew after each restore and recovery. That was not tried.
+`TestASnapshotDoesWithoutAShardThatHasJustLeft` shows it, and is marked.

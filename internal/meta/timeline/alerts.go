@@ -58,7 +58,7 @@ func (m *Machine) shardsToAlert(state pebble.Reader, command *pb.TimelineCommand
 	case len(command.GetChore().GetTake()) > 0:
 		dir = command.GetChore().Dir
 	case step.GetTakeUndo():
-		dir = m.restores[step.Restore].GetUndo().GetDir()
+		return readDir(state, m.restores[step.Restore].GetUndo().GetDir()).GetShards(), true
 	case choice == nil:
 		return nil, false
 	case m.pinToShare(choice, caller.Subtrees) == nil:
@@ -67,7 +67,7 @@ func (m *Machine) shardsToAlert(state pebble.Reader, command *pb.TimelineCommand
 	if !inside(state, caller, dir) {
 		return nil, true
 	}
-	return readDir(state, dir).GetShards(), true
+	return m.presentShards(state, dir), true
 }
 
 // alertFor readies a command that may take a snapshot. For any other it returns nil. The shards stay on

@@ -264,7 +264,7 @@ func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Mileston
 		for _, value := range kv.Under(state, snapshotKeys.Uint(dir)) {
 			snapshots = append(snapshots, kv.Decode[pb.Snapshot](value))
 		}
-		spread = k.machine.milestone(state, dir)
+		spread = &pb.Milestone{Position: k.machine.totals.Position, Shards: k.machine.presentShards(state, dir)}
 	})
 	return snapshots, spread
 }

@@ -81,6 +81,7 @@ type leader struct {
 	pinWaits  map[realm.Session]time.Duration // Only expirePins uses it.
 	pinChecks pinChecks
 
+	reshaped       atomic.Bool            // A shard may have left a directory since the last search for those.
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
 
@@ -109,6 +110,9 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	defer l.expiries.Wait()
 	clock := schedule.NewClock(l.router, keeper{l}, l.log)
 	defer clock.Wait()
+	var search sync.WaitGroup
+	search.Go(l.keepFindingLeavers)
+	defer search.Wait()
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	for wire.Sleep(ctx, tick) == nil {

@@ -240,6 +240,8 @@ func (u update) apply(command *pb.TimelineCommand) any {
 		return u.chore(what.Chore)
 	case *pb.TimelineCommand_Decide:
 		return u.decide(what.Decide)
+	case *pb.TimelineCommand_Leaving_:
+		return u.noteLeaving(what.Leaving)
 	case *pb.TimelineCommand_Join:
 		return u.join(what.Join)
 	case *pb.TimelineCommand_Replan_:

@@ -36,7 +36,7 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 		m := l.machine
 		choice.Position, newest, era, allowed = m.totals.Position, m.pins.newest(request.Dir), m.era(), inside(state, wire.Caller(ctx), request.Dir)
 		if m.level() >= level.Three {
-			shards = readDir(state, request.Dir).GetShards()
+			shards = m.presentShards(state, request.Dir)
 		}
 	})
 	if !allowed {

@@ -61,7 +61,7 @@ func (u update) takePin(choice *pb.PinChoice, holds *pb.PinHolds) (*pb.Snapshot,
 		return nil, syscall.EDQUOT
 	case pin != nil:
 		return pin, 0
-	case u.delaysSnapshotOf(choice.Dir), u.lacksAlert(readDir(u.state, choice.Dir).Shards):
+	case u.delaysSnapshotOf(choice.Dir), u.lacksAlert(u.presentShards(u.state, choice.Dir)):
 		return nil, syscall.EAGAIN
 	}
 	return u.createPin(choice.Dir, choice.Except), 0
@@ -83,7 +83,7 @@ func staysWith(pin *pb.Snapshot, subtrees []realm.Ino) bool {
 }
 
 func (u update) createPin(dir uint64, except []uint64) *pb.Snapshot {
-	pin := &pb.Snapshot{Sequence: u.next(), Dir: dir, Created: u.time, Shards: readDir(u.state, dir).Shards}
+	pin := &pb.Snapshot{Sequence: u.next(), Dir: dir, Created: u.time, Shards: u.presentShards(u.state, dir)}
 	pin.Name = fmt.Append(nil, "_pin-", pin.Sequence) // No named snapshot can be called so.
 	pin.Hidden = &pb.Hidden{Credential: u.caller.GetName(), Except: except}
 	for ino := range u.upward(dir) {

@@ -191,12 +191,16 @@ func (u update) isPlannedUndo(undo *pb.Snapshot) bool {
 // isReserved keeps an ordinary snapshot from taking the name of an undo snapshot that is
 // still to come. That rollback would fail, after its tree's writers had lost their leases.
 func (u update) isReserved(snapshot *pb.Snapshot) bool {
+	return !u.isUndo(snapshot) && u.isPlannedUndo(snapshot)
+}
+
+func (u update) isUndo(snapshot *pb.Snapshot) bool {
 	for _, job := range u.restores {
 		if job.Undo == snapshot {
-			return false
+			return true
 		}
 	}
-	return u.isPlannedUndo(snapshot)
+	return false
 }
 
 // takeUndo comes once the shards have voided the target's leases, so the snapshot has all

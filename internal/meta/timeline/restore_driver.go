@@ -77,6 +77,7 @@ func (l *leader) driveRestores() {
 
 // drive makes one try. After a failure, the next tick starts another.
 func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
+	defer l.reshaped.Store(true)
 	var err error
 	if job.Aborted {
 		err = l.discard(job.Number)

@@ -239,7 +239,7 @@ func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait
 	if wait <= 0 {
 		return nil
 	}
-	var dir *pb.TimelineDir
+	var shards []uint32
 	var position uint64
 	var ended bool
 	var waited time.Duration
@@ -247,7 +247,7 @@ func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait
 		waited = l.machine.waitedFor(request.GetSession(), request.GetNumber())
 		ended = l.machine.hasEnded(realm.Session(request.GetSession()))
 		if inside(state, wire.Caller(ctx), top) {
-			dir, position = readDir(state, top), l.machine.totals.Position
+			shards, position = l.machine.presentShards(state, top), l.machine.totals.Position
 		}
 	})
 	if ended {
@@ -263,7 +263,7 @@ func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait
 	bounded, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	noting.Go(func() { l.keepNotingFlush(bounded, request, deadline.Add(-wait)) })
-	for _, shard := range dir.GetShards() {
+	for _, shard := range shards {
 		calls.Go(func() {
 			// Whoever has not flushed in time falls after the snapshot.
 			_, _ = wire.Flush.Ask(bounded, l.router, realm.Shard(shard),
@@ -281,6 +281,9 @@ func (l *leader) decide(ctx context.Context, decision *pb.Decision) (*pb.Milesto
 	}
 	if err := wire.CheckLane(decision.Attempt.GetLane()); err != nil {
 		return nil, err
+	}
+	if decision.Commit && !makes {
+		defer l.reshaped.Store(true)
 	}
 	return propose[pb.Milestone](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Decide{Decide: decision}})
 }

@@ -63,21 +63,24 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	if dir == nil {
 		return refusal(syscall.ENOENT)
 	}
-	key := snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name)
+	key, shards := snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name), u.presentIn(dir)
+	if u.isUndo(snapshot) { // A recovery goes by its shards, and the rollback may bring back any.
+		shards = dir.Shards
+	}
 	if existing := kv.Get[pb.Snapshot](u.state, key); existing != nil {
 		// Whoever is told that it exists must be able to read it.
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
 	}
-	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) || u.lacksAlert(dir.Shards) {
+	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) || u.lacksAlert(shards) {
 		return refusal(syscall.EAGAIN)
 	}
-	snapshot.Sequence, snapshot.Shards = u.next(), dir.Shards
+	snapshot.Sequence, snapshot.Shards = u.next(), shards
 	kv.Put(u.state, key, snapshot)
 	u.listReservation(snapshot)
 	u.totals.Snapshots++
 	u.totals.LastSnapshot = snapshot.Sequence
 	u.emit(&pb.Event{What: &pb.Event_Created{Created: snapshot}})
-	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: &pb.Milestone{Position: snapshot.Sequence, Shards: dir.Shards}}
+	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: &pb.Milestone{Position: snapshot.Sequence, Shards: shards}}
 }
 
 // isMeant reports whether what has a name, which may be nil, is the snapshot that a request

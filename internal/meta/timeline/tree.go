@@ -153,10 +153,16 @@ func (u update) extend(under uint64, shards []uint32) {
 	for ino, dir := range u.upward(under) {
 		wider := union(dir.Shards, shards)
 		if len(wider) == len(dir.Shards) {
-			return // An ancestor's shards include its children's.
+			break // An ancestor's shards include its children's.
 		}
 		dir.Shards = wider
 		kv.Put(u.state, dirKeys.Uint(ino), dir)
+	}
+	for ino, dir := range u.upward(under) { // A shard can have left an ancestor, and not yet the child.
+		if left := without(dir.Left, shards); len(left) < len(dir.Left) {
+			dir.Left = left
+			kv.Put(u.state, dirKeys.Uint(ino), dir)
+		}
 	}
 }
 

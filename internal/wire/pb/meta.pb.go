@@ -1592,6 +1592,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Roster
 	//	*TimelineCommand_Raise
 	//	*TimelineCommand_Backup
+	//	*TimelineCommand_Leaving_
 	//	*TimelineCommand_Flushing
 	//	*TimelineCommand_Renewed
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
@@ -1882,6 +1883,15 @@ func (x *TimelineCommand) GetBackup() *BackupRequest {
 	return nil
 }
 
+func (x *TimelineCommand) GetLeaving() *TimelineCommand_Leaving {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Leaving_); ok {
+			return x.Leaving
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetFlushing() *FlushProgress {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Flushing); ok {
@@ -2004,6 +2014,10 @@ type TimelineCommand_Backup struct {
 	Backup *BackupRequest `protobuf:"bytes,380,opt,name=backup,proto3,oneof"`
 }
 
+type TimelineCommand_Leaving_ struct {
+	Leaving *TimelineCommand_Leaving `protobuf:"bytes,781,opt,name=leaving,proto3,oneof"` // From level 3 on.
+}
+
 type TimelineCommand_Flushing struct {
 	Flushing *FlushProgress `protobuf:"bytes,632,opt,name=flushing,proto3,oneof"` // From level 3 on.
 }
@@ -2061,6 +2075,8 @@ func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 func (*TimelineCommand_Raise) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Backup) isTimelineCommand_What() {}
+
+func (*TimelineCommand_Leaving_) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Flushing) isTimelineCommand_What() {}
 
@@ -2495,7 +2511,9 @@ func (x *TimelineSession) GetRenewedAs() string {
 type TimelineDir struct {
 	state       protoimpl.MessageState  `protogen:"open.v1"`
 	Parent      uint64                  `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Shards      []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
+	Shards      []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`                     // All that may hold something below it, now or in a snapshot. Sorted.
+	Left        []uint32                `protobuf:"varint,780,rep,packed,name=left,proto3" json:"left,omitempty"`                       // Those that hold nothing below it now. Sorted.
+	LeftInEra   uint64                  `protobuf:"varint,781,opt,name=left_in_era,json=leftInEra,proto3" json:"left_in_era,omitempty"` // That list counts only in this era.
 	Name        []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
 	Branches    []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"`        // By rising height. None has the count 0.
 	Descendants uint64                  `protobuf:"varint,100,opt,name=descendants,proto3" json:"descendants,omitempty"` // The directories below it, as far as they have been counted.
@@ -2550,6 +2568,20 @@ func (x *TimelineDir) GetShards() []uint32 {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *TimelineDir) GetLeft() []uint32 {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *TimelineDir) GetLeftInEra() uint64 {
+	if x != nil {
+		return x.LeftInEra
+	}
+	return 0
 }
 
 func (x *TimelineDir) GetName() []byte {
@@ -5256,6 +5288,67 @@ func (x *TimelineCommand_Replan) GetChange() *MapChange {
 	return nil
 }
 
+// Leaving says that a shard held nothing below some directories at a position.
+type TimelineCommand_Leaving struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Dirs          []uint64               `protobuf:"varint,3,rep,packed,name=dirs,proto3" json:"dirs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineCommand_Leaving) Reset() {
+	*x = TimelineCommand_Leaving{}
+	mi := &file_meta_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineCommand_Leaving) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineCommand_Leaving) ProtoMessage() {}
+
+func (x *TimelineCommand_Leaving) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineCommand_Leaving.ProtoReflect.Descriptor instead.
+func (*TimelineCommand_Leaving) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{18, 1}
+}
+
+func (x *TimelineCommand_Leaving) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TimelineCommand_Leaving) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *TimelineCommand_Leaving) GetDirs() []uint64 {
+	if x != nil {
+		return x.Dirs
+	}
+	return nil
+}
+
 type TimelineCommand_Alerted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -5265,7 +5358,7 @@ type TimelineCommand_Alerted struct {
 
 func (x *TimelineCommand_Alerted) Reset() {
 	*x = TimelineCommand_Alerted{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5277,7 +5370,7 @@ func (x *TimelineCommand_Alerted) String() string {
 func (*TimelineCommand_Alerted) ProtoMessage() {}
 
 func (x *TimelineCommand_Alerted) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5290,7 +5383,7 @@ func (x *TimelineCommand_Alerted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Alerted.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Alerted) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 1}
+	return file_meta_proto_rawDescGZIP(), []int{18, 2}
 }
 
 func (x *TimelineCommand_Alerted) GetShards() []uint32 {
@@ -5312,7 +5405,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5324,7 +5417,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5458,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5377,7 +5470,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5511,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5430,7 +5523,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5477,7 +5570,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5489,7 +5582,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5578,7 +5671,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5683,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5722,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5641,7 +5734,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5766,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5685,7 +5778,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +5811,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +5823,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5772,7 +5865,7 @@ type ShardCommand_ListTerms struct {
 
 func (x *ShardCommand_ListTerms) Reset() {
 	*x = ShardCommand_ListTerms{}
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +5877,7 @@ func (x *ShardCommand_ListTerms) String() string {
 func (*ShardCommand_ListTerms) ProtoMessage() {}
 
 func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5831,7 +5924,7 @@ type ShardCommand_Reported struct {
 
 func (x *ShardCommand_Reported) Reset() {
 	*x = ShardCommand_Reported{}
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5843,7 +5936,7 @@ func (x *ShardCommand_Reported) String() string {
 func (*ShardCommand_Reported) ProtoMessage() {}
 
 func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5878,7 +5971,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +5983,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5944,7 +6037,7 @@ type ShardCommand_Reported_Part struct {
 
 func (x *ShardCommand_Reported_Part) Reset() {
 	*x = ShardCommand_Reported_Part{}
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5956,7 +6049,7 @@ func (x *ShardCommand_Reported_Part) String() string {
 func (*ShardCommand_Reported_Part) ProtoMessage() {}
 
 func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5996,7 +6089,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6008,7 +6101,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6053,7 +6146,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6065,7 +6158,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6140,7 +6233,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6152,7 +6245,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6188,7 +6281,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6200,7 +6293,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6386,7 +6479,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x17\n" +
 	"\x06recall\x18\xf6\x04 \x01(\bR\x06recall\x12\x17\n" +
-	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xb8\v\n" +
+	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xc8\f\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x12;\n" +
@@ -6415,12 +6508,17 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x12\x16\n" +
 	"\x05raise\x18n \x01(\x05H\x00R\x05raise\x121\n" +
-	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x125\n" +
+	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x12=\n" +
+	"\aleaving\x18\x8d\x06 \x01(\v2 .realmfs.TimelineCommand.LeavingH\x00R\aleaving\x125\n" +
 	"\bflushing\x18\xf8\x04 \x01(\v2\x16.realmfs.FlushProgressH\x00R\bflushing\x12\x1b\n" +
 	"\arenewed\x18\xf7\x04 \x01(\x04H\x00R\arenewed\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
-	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06change\x1a!\n" +
+	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06change\x1aO\n" +
+	"\aLeaving\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04dirs\x18\x03 \x03(\x04R\x04dirs\x1a!\n" +
 	"\aAlerted\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shardsB\x06\n" +
 	"\x04what\"c\n" +
@@ -6466,10 +6564,12 @@ const file_meta_proto_rawDesc = "" +
 	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\x121\n" +
 	"\aflushes\x18\xf7\x04 \x03(\v2\x16.realmfs.FlushProgressR\aflushes\x12\x1e\n" +
 	"\n" +
-	"renewed_as\x18\xf6\x04 \x01(\tR\trenewedAs\"\xfc\x03\n" +
+	"renewed_as\x18\xf6\x04 \x01(\tR\trenewedAs\"\xb2\x04\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x13\n" +
+	"\x04left\x18\x8c\x06 \x03(\rR\x04left\x12\x1f\n" +
+	"\vleft_in_era\x18\x8d\x06 \x01(\x04R\tleftInEra\x12\x12\n" +
 	"\x04name\x18\n" +
 	" \x01(\fR\x04name\x129\n" +
 	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x12 \n" +
@@ -6743,7 +6843,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6798,221 +6898,223 @@ var file_meta_proto_goTypes = []any{
 	(*Seed_Mark)(nil),                      // 50: realmfs.Seed.Mark
 	(*Seed_Session)(nil),                   // 51: realmfs.Seed.Session
 	(*TimelineCommand_Replan)(nil),         // 52: realmfs.TimelineCommand.Replan
-	(*TimelineCommand_Alerted)(nil),        // 53: realmfs.TimelineCommand.Alerted
-	(*TimelineDir_Branches)(nil),           // 54: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 55: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 56: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 57: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 58: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 59: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 60: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 61: realmfs.ShardCommand.Void
-	(*ShardCommand_ListTerms)(nil),         // 62: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Reported)(nil),          // 63: realmfs.ShardCommand.Reported
-	(*ShardCommand_Delivered_Stretch)(nil), // 64: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardCommand_Reported_Part)(nil),     // 65: realmfs.ShardCommand.Reported.Part
-	(*ShardSession_Lane)(nil),              // 66: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 67: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 68: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 69: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 70: realmfs.Snapshot
-	(*MapChange)(nil),                      // 71: realmfs.MapChange
-	(*Quota)(nil),                          // 72: realmfs.Quota
-	(*Backups)(nil),                        // 73: realmfs.Backups
-	(*Restore)(nil),                        // 74: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 75: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 76: realmfs.EditCounts
-	(*Inode)(nil),                          // 77: realmfs.Inode
-	(*Changes)(nil),                        // 78: realmfs.Changes
-	(*Reservation)(nil),                    // 79: realmfs.Reservation
-	(*Header)(nil),                         // 80: realmfs.Header
-	(*LogPoint)(nil),                       // 81: realmfs.LogPoint
-	(*Holder)(nil),                         // 82: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 83: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 84: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 85: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 86: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 87: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 88: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 89: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 90: realmfs.KeepRequest
-	(*Chore)(nil),                          // 91: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 92: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 93: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 94: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 95: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 96: realmfs.Recovery
-	(*Session)(nil),                        // 97: realmfs.Session
-	(*Place)(nil),                          // 98: realmfs.Place
-	(*Schedule)(nil),                       // 99: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 100: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 101: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 102: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 103: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 104: realmfs.StripeCommand
-	(*Mark)(nil),                           // 105: realmfs.Mark
-	(*Outcome)(nil),                        // 106: realmfs.Outcome
-	(*Empty)(nil),                          // 107: realmfs.Empty
-	(*TreeEdit)(nil),                       // 108: realmfs.TreeEdit
-	(*Lock)(nil),                           // 109: realmfs.Lock
-	(*Entry)(nil),                          // 110: realmfs.Entry
+	(*TimelineCommand_Leaving)(nil),        // 53: realmfs.TimelineCommand.Leaving
+	(*TimelineCommand_Alerted)(nil),        // 54: realmfs.TimelineCommand.Alerted
+	(*TimelineDir_Branches)(nil),           // 55: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 56: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 57: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 58: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 59: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 60: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 61: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 62: realmfs.ShardCommand.Void
+	(*ShardCommand_ListTerms)(nil),         // 63: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Reported)(nil),          // 64: realmfs.ShardCommand.Reported
+	(*ShardCommand_Delivered_Stretch)(nil), // 65: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardCommand_Reported_Part)(nil),     // 66: realmfs.ShardCommand.Reported.Part
+	(*ShardSession_Lane)(nil),              // 67: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 68: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 69: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 70: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 71: realmfs.Snapshot
+	(*MapChange)(nil),                      // 72: realmfs.MapChange
+	(*Quota)(nil),                          // 73: realmfs.Quota
+	(*Backups)(nil),                        // 74: realmfs.Backups
+	(*Restore)(nil),                        // 75: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 76: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 77: realmfs.EditCounts
+	(*Inode)(nil),                          // 78: realmfs.Inode
+	(*Changes)(nil),                        // 79: realmfs.Changes
+	(*Reservation)(nil),                    // 80: realmfs.Reservation
+	(*Header)(nil),                         // 81: realmfs.Header
+	(*LogPoint)(nil),                       // 82: realmfs.LogPoint
+	(*Holder)(nil),                         // 83: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 84: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 85: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 86: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 87: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 88: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 89: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 90: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 91: realmfs.KeepRequest
+	(*Chore)(nil),                          // 92: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 93: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 94: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 95: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 96: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 97: realmfs.Recovery
+	(*Session)(nil),                        // 98: realmfs.Session
+	(*Place)(nil),                          // 99: realmfs.Place
+	(*Schedule)(nil),                       // 100: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 101: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 102: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 103: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 104: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 105: realmfs.StripeCommand
+	(*Mark)(nil),                           // 106: realmfs.Mark
+	(*Outcome)(nil),                        // 107: realmfs.Outcome
+	(*Empty)(nil),                          // 108: realmfs.Empty
+	(*TreeEdit)(nil),                       // 109: realmfs.TreeEdit
+	(*Lock)(nil),                           // 110: realmfs.Lock
+	(*Entry)(nil),                          // 111: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	70,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	71,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	71,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	72,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	72,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	73,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	36,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	70,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	73,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	74,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	71,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	74,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	75,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	45,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	75,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	76,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	76,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	77,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	45,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	77,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	78,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
 	46,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	47,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	48,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	78,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	79,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
 	49,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	79,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	80,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
 	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	80,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	81,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	50,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	81,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	81,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	82,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	82,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
 	34,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	81,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	82,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	50,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	50,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	45,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	70,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	71,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	51,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	71,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	72,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	80,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
-	80,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	82,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	53,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
-	83,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	84,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	85,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	86,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	72,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
+	73,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	81,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	81,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	83,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	54,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	84,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	85,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	86,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	87,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 49: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	87,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	88,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	52,  // 51: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	88,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	89,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	90,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	89,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	90,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	91,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	21,  // 55: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	91,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	92,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	93,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	92,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	93,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	94,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
 	33,  // 59: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	94,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	95,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	20,  // 62: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	81,  // 63: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	96,  // 64: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	73,  // 65: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	97,  // 66: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 67: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	20,  // 68: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	54,  // 69: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	55,  // 70: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	75,  // 71: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	70,  // 72: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 73: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	70,  // 74: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	98,  // 75: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	98,  // 76: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 77: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	70,  // 78: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	70,  // 79: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 80: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	99,  // 81: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	70,  // 82: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	82,  // 83: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 84: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	100, // 85: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 86: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	57,  // 87: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	59,  // 88: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	60,  // 89: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	101, // 90: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	81,  // 91: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	102, // 92: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	61,  // 93: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	103, // 94: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	103, // 95: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	104, // 96: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	62,  // 97: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	63,  // 98: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	105, // 99: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	50,  // 100: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	66,  // 101: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 102: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	106, // 103: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	69,  // 104: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	68,  // 105: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	67,  // 106: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	35,  // 107: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	107, // 108: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	74,  // 109: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	81,  // 110: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	81,  // 111: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	71,  // 112: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	72,  // 113: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	73,  // 114: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	108, // 115: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	70,  // 116: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	70,  // 117: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	36,  // 118: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	45,  // 119: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 120: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	70,  // 121: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	77,  // 122: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	80,  // 123: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	71,  // 124: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	75,  // 125: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	70,  // 126: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	80,  // 127: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 128: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	47,  // 129: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	77,  // 130: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	45,  // 131: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	70,  // 132: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	109, // 133: realmfs.Locks.locks:type_name -> realmfs.Lock
-	77,  // 134: realmfs.Remains.inode:type_name -> realmfs.Inode
-	82,  // 135: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	110, // 136: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 137: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	71,  // 138: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	56,  // 139: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	79,  // 140: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	58,  // 141: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	64,  // 142: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	65,  // 143: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	72,  // 144: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 145: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	71,  // 146: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	75,  // 147: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	98,  // 148: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	36,  // 149: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	150, // [150:150] is the sub-list for method output_type
-	150, // [150:150] is the sub-list for method input_type
-	150, // [150:150] is the sub-list for extension type_name
-	150, // [150:150] is the sub-list for extension extendee
-	0,   // [0:150] is the sub-list for field type_name
+	95,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	96,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	53,  // 62: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	20,  // 63: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	82,  // 64: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	97,  // 65: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	74,  // 66: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	98,  // 67: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 68: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	20,  // 69: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	55,  // 70: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	56,  // 71: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	76,  // 72: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	71,  // 73: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 74: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	71,  // 75: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	99,  // 76: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	99,  // 77: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 78: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	71,  // 79: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	71,  // 80: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 81: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	100, // 82: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	71,  // 83: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	83,  // 84: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 85: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	101, // 86: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 87: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	58,  // 88: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	60,  // 89: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	61,  // 90: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	102, // 91: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	82,  // 92: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	103, // 93: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	62,  // 94: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	104, // 95: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	104, // 96: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	105, // 97: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	63,  // 98: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	64,  // 99: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	106, // 100: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	50,  // 101: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	67,  // 102: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 103: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	107, // 104: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	70,  // 105: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	69,  // 106: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	68,  // 107: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	35,  // 108: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	108, // 109: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	75,  // 110: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	82,  // 111: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	82,  // 112: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	72,  // 113: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	73,  // 114: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	74,  // 115: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	109, // 116: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	71,  // 117: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	71,  // 118: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	36,  // 119: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	45,  // 120: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 121: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	71,  // 122: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	78,  // 123: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	81,  // 124: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	72,  // 125: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 126: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	71,  // 127: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	81,  // 128: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 129: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	47,  // 130: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	78,  // 131: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	45,  // 132: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	71,  // 133: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	110, // 134: realmfs.Locks.locks:type_name -> realmfs.Lock
+	78,  // 135: realmfs.Remains.inode:type_name -> realmfs.Inode
+	83,  // 136: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	111, // 137: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 138: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	72,  // 139: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	57,  // 140: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	80,  // 141: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	59,  // 142: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	65,  // 143: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	66,  // 144: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	73,  // 145: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 146: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	72,  // 147: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 148: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	99,  // 149: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	36,  // 150: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	151, // [151:151] is the sub-list for method output_type
+	151, // [151:151] is the sub-list for method input_type
+	151, // [151:151] is the sub-list for extension type_name
+	151, // [151:151] is the sub-list for extension extendee
+	0,   // [0:151] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -7070,6 +7172,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Roster)(nil),
 		(*TimelineCommand_Raise)(nil),
 		(*TimelineCommand_Backup)(nil),
+		(*TimelineCommand_Leaving_)(nil),
 		(*TimelineCommand_Flushing)(nil),
 		(*TimelineCommand_Renewed)(nil),
 	}
@@ -7118,7 +7221,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
