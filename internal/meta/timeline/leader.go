@@ -104,15 +104,15 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 			return
 		}
 	}
+	var search sync.WaitGroup
+	search.Go(l.keepFindingLeavers)
+	defer search.Wait()
 	defer l.endSeeding()
 	defer l.alerts.wait()
 	defer l.drivers.wait()
 	defer l.expiries.Wait()
 	clock := schedule.NewClock(l.router, keeper{l}, l.log)
 	defer clock.Wait()
-	var search sync.WaitGroup
-	search.Go(l.keepFindingLeavers)
-	defer search.Wait()
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	for wire.Sleep(ctx, tick) == nil {
