@@ -1,14 +1,18 @@
 # No mirror runs through a mount in a container
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Lasting error. Reservations caused it, and the last release lacks it.
 
 **Found by** `realmfs torture --light --scenarios --tasks --features --tls`, seed 268783543, six times in one run.
 
-**Cause** A mount lets a receiver pass by its process, and refuses one that it cannot see.
+**Cause** A mount let a receiver pass by its process, and refused one that it could not see.
 
-**Fix** None yet. Letting all unseen requests of the receiver's user pass was tried, and undone. The mirrors ran, but handles outside the destination then carried the reservation too: mapped writes got ESTALE, and a mount hung.
-It would have to be kept to the nodes below the reserved directory.
+**Fix** A hidden receiver gets a view of the destination under a secret name, and copies by way of that. Every node below is its own, so the node of a request says whose it is (`internal/mount/receivers.go`).
+Other programs of the same user are still refused.
 
-**Test** `TestReproducers/fix-mirror-refused-in-a-container`, which is expected to fail.
+**What failed** Letting all unseen requests of the receiver's user pass. Handles outside the destination then carried the reservation too: mapped writes got ESTALE, and a mount hung.
+
+**Test** `TestOthersAtADestinationInAContainer`.
+
+**Cost** There, each use of a file's name by the receiver takes two lookups.

@@ -10,9 +10,7 @@
 
 **Cause** To end its reservation, the mirror sent the last common snapshot again, and took no copy, since one existed. The files that it made again differed from that copy's, and passed for others' changes.
 
-**Fix** That fix is undone, which reopens [a lesser bug](bug-mirror-with-nothing-to-send-stays-reserved.md).
+**Fix** That fix was undone. [Its successor](bug-mirror-with-nothing-to-send-stays-reserved.md) records the tree in a marker.
 A second copy of the common snapshot was rejected, by reading. It would stand after any newer copies that the source has lost, so `--keep` could delete those, and a mirror that reads the destination would skip them.
 
 **Test** `TestOthersAtADestination`, "are not blamed for a transfer that was given up".
-
-**Cost** The reopened bug.

@@ -20,7 +20,7 @@ func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.ca
 // DeleteSnapshot asks for what rmdir in .snap does, unless a process ends its own reservation.
 func (r controlled) DeleteSnapshot(name string, sequence uint64) error {
 	switch dir, err := r.dir(fuse.W_OK | fuse.X_OK); {
-	case slices.Contains(r.receivers.heldBy(r.caller.Pid), client.Reservation{Dir: r.here().Ino, Sequence: sequence}):
+	case slices.Contains(r.receivers.heldBy(r.caller.Pid, r.node), client.Reservation{Dir: r.here().Ino, Sequence: sequence}):
 	case err != nil:
 		return err
 	case dir.Mode&syscall.S_ISVTX != 0 && !r.isRootOr(dir.UID):

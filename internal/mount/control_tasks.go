@@ -23,10 +23,14 @@ func (r controlled) Unwatch() {
 	r.tasks.unwatched[r.handle] = r.node
 }
 
-func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error) {
+func (r controlled) newTask(live []uint64) *task {
 	var random [8]byte
 	rand.Read(random[:])
-	t := &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
+	return &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
+}
+
+func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error) {
+	t := r.newTask(live)
 	t.origin.Tasks = append([]*client.Task{t.Task}, r.origin.Tasks...)
 	if t.leader = caller.Open(r.caller.Pid); !r.tasks.add(r.handle, t) {
 		return 0, "", syscall.EBUSY

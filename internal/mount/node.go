@@ -70,6 +70,9 @@ func (f *fileSystem) newNode(attr client.Attr) *node {
 
 // enter fills in the answer that a name leads to attr's file or directory.
 func (r *request) enter(at place, attr client.Attr, out *fuse.EntryOut) *node {
+	if !attr.IsDir() && !attr.Node.ReadOnly() && r.receivers.own(at.Dir) {
+		return r.enterStandIn(at, attr, &standIn{}, out)
+	}
 	n := r.table.Enter(at, attr, inodes.LinkState{})
 	r.noteFinder(at, n)
 	r.fillEntry(at, n, attr, out)
@@ -77,11 +80,12 @@ func (r *request) enter(at place, attr client.Attr, out *fuse.EntryOut) *node {
 }
 
 // enterStandIn is enter with a node that no other lookup will give.
-func (f *fileSystem) enterStandIn(at place, attr client.Attr, why *standIn, out *fuse.EntryOut) {
+func (f *fileSystem) enterStandIn(at place, attr client.Attr, why *standIn, out *fuse.EntryOut) *node {
 	n := f.table.EnterOnce(at, attr)
 	n.standIn = why
 	n.task.Store(at.Dir.task.Load())
 	f.fillEntry(at, n, attr, out)
+	return n
 }
 
 func (f *fileSystem) fillEntry(at place, n *node, attr client.Attr, out *fuse.EntryOut) {

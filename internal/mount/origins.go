@@ -196,9 +196,9 @@ func (r *request) mayBeSecondWalk(file client.Node) bool {
 	return r.reopens.has(r.caller.Pid) || r.renewals.has(file)
 }
 
-// needsOwnNode keeps a failed task from sharing a file's node with others, whose changes would be taken for its own.
+// needsOwnNode keeps a failed task or a hidden receiver from sharing a file's node with others, whose changes would be taken for its own.
 func (r *request) needsOwnNode(at place, file client.Node) bool {
-	if t := at.Dir.task.Load(); t != nil && t.origin.HasFailed() {
+	if t := at.Dir.task.Load(); t != nil && t.origin.HasFailed() || r.receivers.own(at.Dir) {
 		return true
 	} else if caller.IsVisible(r.caller.Pid) {
 		return false

@@ -32,10 +32,11 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
-	if held := f.receivers.heldBy(header.Pid); held != nil {
+	n := f.table.Node(header.NodeId)
+	if held := f.receivers.heldBy(header.Pid, n); held != nil {
 		ctx.inner = client.Receiving(ctx.inner, held)
 	}
-	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, node: f.table.Node(header.NodeId)}
+	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, node: n}
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if locksItsNode(header.Opcode) {

@@ -20,6 +20,7 @@ import (
 //     O_PATH open by a caller whom the mount cannot trace (lookup.go).
 //   - An open for reading while a cached write or a page fault waits long for another client. That may have a page locked, which the reader would need.
 //   - A task that has failed, on a mount that cannot see its callers (origins.go).
+//   - A hidden receiver, beside which nobody can write (receivers.go).
 
 // twinPatience is how long a reader waits for those.
 const twinPatience = 2 * time.Second
@@ -31,7 +32,7 @@ func (r *request) isSentBack(flags uint32) bool {
 		return false
 	}
 	usual := r.table.Usual(n.ID)
-	if flags&syscall.O_ACCMODE != syscall.O_RDWR && usual != nil && usual.finders.hasFailed() {
+	if flags&syscall.O_ACCMODE != syscall.O_RDWR && (r.receivers.own(n) || usual != nil && usual.finders.hasFailed()) {
 		return false
 	}
 	return flags&openFlags != syscall.O_RDONLY || !r.mayBeSecondWalk(n.ID) && !r.staysHeldUp(usual)

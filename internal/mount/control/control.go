@@ -181,7 +181,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opCreate:
 		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
 	case opReceive:
-		out.Snapshot.Snapshot, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
+		out.Snapshot.Snapshot, out.Task.Source, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
 	case opStopReceiving:
 		dir.StopReceiving()
 	case opFind:

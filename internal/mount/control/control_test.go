@@ -41,8 +41,8 @@ func (visitor) Sizes(_ string, limit int) (client.SizesPage, error) {
 func (visitor) OnlyInSnapshots() (uint64, error)           { return 0, nil }
 func (visitor) ExclusiveTogether([]uint64) (uint64, error) { return 0, nil }
 
-func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, error) {
-	return largest(1), nil
+func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, string, error) {
+	return largest(1), "", nil
 }
 func (visitor) StopReceiving() {}
 

@@ -1,9 +1,7 @@
 package control
 
 import (
-	"errors"
 	"os"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -15,17 +13,17 @@ const (
 	opStopReceiving operation = "stop-receiving"
 )
 
-// ErrnoUnseen is the answer of a mount that cannot tell the caller's process from others.
-const ErrnoUnseen = syscall.ESRCH
-
 // Recipient is the mount's side of a Receiver.
 type Recipient interface {
-	Receive(name string, options client.SnapshotOptions) (client.Snapshot, error)
+	Receive(name string, options client.SnapshotOptions) (_ client.Snapshot, entrance string, _ error)
 	StopReceiving()
 }
 
 // Receiver is an open directory into which this process copies a snapshot.
-type Receiver struct{ dir *os.File }
+type Receiver struct {
+	dir        *os.File
+	path, entrance string
+}
 
 // OpenReceiver reserves nothing yet.
 func OpenReceiver(dir string) (*Receiver, error) {
@@ -33,22 +31,25 @@ func OpenReceiver(dir string) (*Receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Receiver{file}, nil
+	return &Receiver{file, dir, dir}, nil
 }
 
 // Snapshot takes one, with the Origin, Reserves and Replaces of the options. If it reserves
-// the directory, this process's changes through this mount pass, until Close.
+// the directory, this process's changes by way of Entrance pass, until Close.
 func (r *Receiver) Snapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
 	var out message
 	in := message{Operation: opReceive, Name: []byte(name), Origin: options.Origin, Reserves: options.Reserves, From: options.Replaces}
-	switch err := sendProved(r.dir, in, func(in message) error { return send(r.dir, in, &out) }); {
-	case errors.Is(err, ErrnoUnseen):
-		return client.Snapshot{}, errors.New("its mount cannot see this process, and so cannot keep others out: use a mount in this pid namespace, or in the host's")
-	case err != nil:
+	if err := sendProved(r.dir, in, func(in message) error { return send(r.dir, in, &out) }); err != nil {
 		return client.Snapshot{}, err
+	}
+	if out.Task.Source != "" {
+		r.entrance = r.path + "/" + out.Task.Source
 	}
 	return out.Snapshot.unpack(), nil
 }
+
+// Entrance returns the path by which this process can change the reserved directory. It is the usual one if the mount can see the process.
+func (r *Receiver) Entrance() string { return r.entrance }
 
 // Close leaves the directory reserved.
 func (r *Receiver) Close() {

@@ -104,6 +104,7 @@ type Counts struct {
 type Copier struct {
 	Options
 	source, destination *node
+	locked              *node // The destination as it was opened first, if EnterBy has opened it again.
 
 	slots chan struct{} // Holds a token for each file that is being worked on.
 	large chan struct{} // And this for each large one that is being written.
@@ -159,10 +160,20 @@ func openDestination(source, destination string, volumeOf VolumeOf) (*node, erro
 	return top, nil
 }
 
+// EnterBy makes all changes go by another path to the same destination. It may be called once, before anything is copied.
+func (c *Copier) EnterBy(path string) error {
+	top, err := openTop(path, unix.O_RDONLY)
+	if err == nil {
+		c.locked, c.destination = c.destination, top
+	}
+	return err
+}
+
 // Close releases the two directories.
 func (c *Copier) Close() {
 	c.source.close()
 	c.destination.close()
+	c.locked.close()
 }
 
 // Copy compares the two trees whole, and mends every difference. It fails only if it is

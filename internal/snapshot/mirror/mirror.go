@@ -155,6 +155,9 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 	}
 	base := last(history.Common())
 	pending := pendingAfter(base, history)
+	if len(pending) == 0 && history.Destination.IsLeftReserved() {
+		return false, m.takeBack(ctx, history.Destination, base)
+	}
 	if len(pending) == 0 && base.Source.Sequence == 0 {
 		return false, errNoSnapshots
 	}

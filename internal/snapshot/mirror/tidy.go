@@ -41,10 +41,10 @@ func (m *Mirror) expired(history send.History, base send.Pair) (expired []client
 	for _, pair := range history.Received() { // The copy of remains is the only whole one.
 		atSource[pair.Destination.Sequence] = true
 	}
-	marker := history.Destination.Marker()
+	marker, givenUp := history.Destination.Marker(), history.Destination.GivenUp()
 	for _, s := range history.Destination.Own() {
 		// Config.Overwrite says that others have made changes, which a marker that reserves nothing would pass off as ours.
-		spentMarker := send.IsMarker(s) && !s.Reserves && (s.Sequence != marker.Sequence || m.Overwrite)
+		spentMarker := send.IsMarker(s) && !s.Reserves && (s.Sequence != marker.Sequence || m.Overwrite) && s.Sequence != givenUp.Sequence
 		superseded := send.IsCopy(s) && s.Sequence < base.Destination.Sequence && !atSource[s.Sequence]
 		if !s.Held && (spentMarker || superseded && m.Keep > 0 && time.Since(s.Created) > m.Keep) {
 			expired = append(expired, s)

@@ -54,6 +54,17 @@ func (m *Mirror) transfer(ctx context.Context, next client.Snapshot, name string
 	return nil
 }
 
+// takeBack ends a transfer whose snapshot the source no longer has. The tree becomes that of the base again,
+// unless there is none, or a newer copy has what the source has lost.
+func (m *Mirror) takeBack(ctx context.Context, destination send.Listing, base send.Pair) error {
+	m.Log.Warn("giving up a transfer, since its snapshot is gone", "dir", m.Destination)
+	isNewer := func(s client.Snapshot) bool { return send.IsCopy(s) && s.Sequence > base.Destination.Sequence }
+	if base.Source.Sequence == 0 || !destination.MayBeHalfChanged() || slices.ContainsFunc(destination.Own(), isNewer) {
+		return send.GiveUp(m.Destination, destination)
+	}
+	return m.transfer(ctx, base.Source, base.Destination.Name)
+}
+
 // freeName adds the snapshot's time to a name that is taken, as when the source has used it twice.
 func freeName(next client.Snapshot, taken []client.Snapshot) string {
 	if !slices.ContainsFunc(taken, func(s client.Snapshot) bool { return s.Name == next.Name }) {

@@ -15,8 +15,10 @@ var allAdded = []client.Change{{Kind: client.Added, Path: ".", Dir: true}}
 // ownChanges returns how the destination's live tree differs from what it last shared with the source.
 // If that is nothing, all that it has counts as added.
 func (s *Send) ownChanges(h History) ([]client.Change, error) {
-	var shared client.Snapshot
-	if common := h.Received(); len(common) > 0 {
+	shared := h.Destination.GivenUp()
+	if common := h.Received(); shared.Sequence != 0 && (len(common) == 0 || common[len(common)-1].Destination.Sequence < shared.Sequence) {
+		return changesSince(s.destination, shared)
+	} else if len(common) > 0 {
 		shared = common[len(common)-1].Destination
 	} else if empty, err := isEmpty(s.destination); empty || err != nil {
 		return nil, err

@@ -26,7 +26,12 @@ const (
 	guarded = 6
 	// pristine says that all in the tree came from the snapshot for which the marker is named.
 	pristine = 8
+	// givenUp reserves nothing. It has the tree as a transfer has left it that took no copy, so only later changes are others'.
+	givenUp = 10
 )
+
+// once ends the name of a marker whose Send is not Persistent.
+const once = "-sync"
 
 // ErrDiverged is for a Send that has no KeepAs.
 var ErrDiverged = errors.New("the destination has files or changes that did not come from the source; " +
@@ -38,9 +43,9 @@ var ErrContested = errors.New("another transfer has reserved the destination, or
 var errUnreserved = errors.New("the destination is no longer reserved for this transfer: " +
 	"somebody has rolled it back, deleted its snapshot .receiving-TIME, or begun another transfer")
 
-// IsMarker reports whether a snapshot was taken as a transfer began.
+// IsMarker reports whether a snapshot was taken as a transfer began, or was given up.
 func IsMarker(s client.Snapshot) bool {
-	return slices.Contains([]uint64{unguarded, unchecked, guarded, pristine}, s.Origin)
+	return slices.Contains([]uint64{unguarded, unchecked, guarded, pristine, givenUp}, s.Origin)
 }
 
 // Marker returns the one that counts, or the zero value. One that reserves nothing counts only while
@@ -57,6 +62,14 @@ func (l Listing) Marker() client.Snapshot {
 
 func (s *Send) markerPrefix() string {
 	return ".receiving-" + client.TimeName(s.snapshot.Created) + "-"
+}
+
+func (s *Send) markerName() string {
+	name := s.markerPrefix() + rand.Text()[:6]
+	if !s.Persistent {
+		name += once
+	}
+	return name
 }
 
 // reserve keeps others out of the destination, and then deals with what they have changed before.
@@ -103,7 +116,7 @@ func (s *Send) reserve(h History) error {
 
 // mark takes a marker in the place of another, which may be the zero value.
 func (s *Send) mark(old client.Snapshot, origin uint64) error {
-	marker, err := s.replace(old, s.markerPrefix()+rand.Text()[:6], client.SnapshotOptions{Origin: origin, Reserves: true})
+	marker, err := s.replace(old, s.markerName(), client.SnapshotOptions{Origin: origin, Reserves: true})
 	switch {
 	case errors.Is(err, syscall.EBUSY), errors.Is(err, errUnreserved):
 		return ErrContested
@@ -136,7 +149,7 @@ func (s *Send) release() error {
 	if s.marker = (client.Snapshot{}); marker.Sequence == 0 {
 		return nil
 	}
-	if err := control.DeleteSnapshot(s.destination, marker); err != nil && !errors.Is(err, syscall.ENOENT) && marker.Reserves {
+	if err := control.DeleteSnapshot(s.receiver.Entrance(), marker); err != nil && !errors.Is(err, syscall.ENOENT) && marker.Reserves {
 		return fmt.Errorf("the destination stays reserved until its snapshot %q is deleted: %w", marker.Name, err)
 	}
 	return nil

@@ -140,7 +140,7 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	}
 	defer s.receiver.Close()
 	if result.Since, err = s.transfer(ctx, history); err == nil {
-		err = s.conclude(&result, name, origin, same >= 0)
+		err = s.conclude(&result, history, name, origin, same >= 0)
 	}
 	if !s.Persistent {
 		s.dropKeptIfUnharmed()
@@ -155,6 +155,11 @@ func (s *Send) transfer(ctx context.Context, history History) (since string, err
 	if err := s.reserve(history); err != nil {
 		return "", err
 	}
+	if entrance := s.receiver.Entrance(); entrance != s.destination {
+		if err := s.EnterBy(entrance); err != nil {
+			return "", err
+		}
+	}
 	if s.OnReady != nil {
 		s.OnReady(s.kept.Name)
 	}
@@ -166,7 +171,7 @@ func (s *Send) transfer(ctx context.Context, history History) (since string, err
 }
 
 // conclude takes the copy, unless that exists, or the transfer has had problems.
-func (s *Send) conclude(result *Result, name string, origin uint64, exists bool) error {
+func (s *Send) conclude(result *Result, h History, name string, origin uint64, exists bool) error {
 	if counts := s.Counts(); counts.Failed+counts.NotKept+counts.Extra > 0 {
 		result.NotTaken = name
 		return nil
@@ -177,6 +182,10 @@ func (s *Send) conclude(result *Result, name string, origin uint64, exists bool)
 		}
 		s.marker = client.Snapshot{}
 	}
-	result.Snapshot = name
+	if result.Snapshot = name; s.Persistent && s.marker.Reserves {
+		if changes, err := s.ownChanges(h); err != nil || len(changes) > 0 { // Files that were made again differ from the copy's.
+			return s.giveUp()
+		}
+	}
 	return s.release()
 }

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/send"
 )
 
 // neighbours is a mirror within one cluster. The third path is its destination through another mount.
@@ -26,10 +26,23 @@ type neighbours struct {
 
 func TestOthersAtADestination(t *testing.T) {
 	t.Parallel()
+	testOthers(t, nil)
+}
+
+func TestOthersAtADestinationInAContainer(t *testing.T) {
+	t.Parallel()
+	testOthers(t, func(node local.Node, cmd *exec.Cmd) {
+		if node.Kind == local.Mount {
+			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
+		}
+	})
+}
+
+func testOthers(t *testing.T, prepare func(local.Node, *exec.Cmd)) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root can run a mirror")
 	}
-	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 2, Stores: 3, Mounts: 2})
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 2, Stores: 3, Mounts: 2, Prepare: prepare})
 	for name, test := range map[string]func(*testing.T, neighbours){
 		"are refused during a transfer, and after a crash":    testRefusedUntilTheCopy,
 		"keep what they had accepted before the transfer":     testEarlierWriter,
@@ -45,6 +58,8 @@ func TestOthersAtADestination(t *testing.T) {
 		"get in again after a user's read-only copy":          testReadOnlyCopy,
 		"get in again if the snapshot on its way is deleted":  testSourceDeleted,
 		"are not blamed for a transfer that was given up":     testTransferGivenUp,
+		"get in again if a first transfer is given up":        testFirstTransferGivenUp,
+		"stop the mirror after a transfer that was given up":  testChangeAfterGivingUp,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -161,7 +176,7 @@ func testLateClose(t *testing.T, s neighbours) {
 	defer receiver.Close()
 	marker, err := receiver.Snapshot("marker", client.SnapshotOptions{Reserves: true})
 	check(t, err)
-	file, err := os.Create(s.second + "/late")
+	file, err := os.Create(receiver.Entrance() + "/late")
 	check(t, err)
 	_, err = file.WriteString("whole")
 	check(t, err, file.Sync())
@@ -268,13 +283,11 @@ func testReadOnlyCopy(t *testing.T, s neighbours) {
 }
 
 func testSourceDeleted(t *testing.T, s neighbours) {
-	known.Bug(t, "mirror-with-nothing-to-send-stays-reserved", func(t *testing.T) {
-		s.crash(t, func(step string) bool { return step == "sending" })
-		shell(t, s.first, `realmfs snapshot release . b; rmdir .snap/b`)
-		s.mirror(t, "--name=test")
-		wantSnapshots(t, s.second, "a", "a")
-		shell(t, s.elsewhere, `[[ $(cat shot/frame) == 1 ]]; echo x >new`)
-	})
+	s.crash(t, func(step string) bool { return step == "sending" })
+	shell(t, s.first, `realmfs snapshot release . b; rmdir .snap/b`)
+	s.mirror(t, "--name=test")
+	wantSnapshots(t, s.second, "a", "a")
+	shell(t, s.elsewhere, `[[ $(cat shot/frame) == 1 ]]; echo x >new`)
 }
 
 // The state is that of a mirror which has crashed after it removed a file.
@@ -282,7 +295,7 @@ func testTransferGivenUp(t *testing.T, s neighbours) {
 	receiver, err := control.OpenReceiver(s.second)
 	check(t, err)
 	_, err = receiver.Snapshot(".receiving-b", client.SnapshotOptions{Origin: 6, Reserves: true})
-	removal := os.Remove(s.second + "/shot/still")
+	removal := os.Remove(receiver.Entrance() + "/shot/still")
 	receiver.Close()
 	check(t, err, removal)
 	shell(t, s.first, `rmdir .snap/b`)
@@ -291,4 +304,44 @@ func testTransferGivenUp(t *testing.T, s neighbours) {
 	s.mirror(t, "--name=test")
 	s.wantEqualSnapshots(t, "c")
 	shell(t, s.elsewhere, `echo x >new`)
+}
+
+func testFirstTransferGivenUp(t *testing.T, s neighbours) {
+	fresh := sites{first: s.first + "/shot", second: s.second + " too"}
+	check(t, os.Mkdir(fresh.second, 0o755))
+	interrupt(t, fresh.second, ".receiving-c")
+	fresh.mirrorRefuses(t, "no snapshot")
+	wantFree(t, fresh.second, true)
+	shell(t, fresh.first, `mkdir .snap/d`)
+	fresh.mirror(t)
+	fresh.wantEqualSnapshots(t, "d")
+	shell(t, fresh.second, `[[ $(ls -A .snap) != *receiving* ]]`)
+}
+
+func testChangeAfterGivingUp(t *testing.T, s neighbours) {
+	s.mirror(t, "--name=test")
+	interrupt(t, s.second, ".receiving-c")
+	s.mirror(t, "--name=test")
+	shell(t, s.elsewhere, `[[ ! -e half ]]; echo mine >shot/frame`)
+	interrupt(t, s.second, ".receiving-d-sync")
+	s.mirror(t, "--name=test")
+	wantFree(t, s.second, false) // A sync's reservation is not the mirror's to end.
+	shell(t, s.second, `rmdir .snap/.receiving-d-sync; rm half; mkdir ../first/.snap/e`)
+	s.mirrorRefuses(t, "--overwrite", "--name=test")
+}
+
+// interrupt leaves a directory as a transfer does that has crashed after its first file.
+func interrupt(t *testing.T, dir, marker string) {
+	receiver, err := control.OpenReceiver(dir)
+	check(t, err)
+	defer receiver.Close()
+	_, err = receiver.Snapshot(marker, client.SnapshotOptions{Origin: 6, Reserves: true})
+	check(t, err, os.Symlink("way", receiver.Entrance()+"/half"))
+}
+
+func wantFree(t *testing.T, dir string, want bool) {
+	t.Helper()
+	if listing, err := send.List(dir); err != nil || listing.Marker().Reserves == want {
+		t.Fatalf("its marker is %+v (%v)", listing.Marker(), err)
+	}
 }
