@@ -347,6 +347,7 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
+	defer f.client.lostLocks.noteFlush(f)
 	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostMappedWritesLocked(false)))
 }
 

@@ -1,14 +1,19 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // lostLocks has the handles that have held the client up by losing a lock. A reset ends the hold-up, and leaves them here.
 type lostLocks struct {
-	any   atomic.Bool // Files is not empty.
-	files []*File
+	any     atomic.Bool // Files is not empty.
+	files   []*File
+	flushed time.Time // When one of them last had a close(2).
 }
 
 func (l *lostLocks) add(f *File) {
@@ -16,6 +21,12 @@ func (l *lostLocks) add(f *File) {
 		l.files = append(l.files, f)
 	}
 	l.any.Store(true)
+}
+
+func (l *lostLocks) noteFlush(f *File) {
+	if slices.Contains(l.files, f) {
+		l.flushed = time.Now()
+	}
 }
 
 // LostLocks returns the handles that have lost a lock, and have not let go of it. Their programs still
@@ -30,4 +41,17 @@ func (c *Client) LostLocks() []*File {
 	l.files = slices.DeleteFunc(l.files, func(f *File) bool { return !f.inode.locks.lost.through(f) })
 	l.any.Store(len(l.files) > 0)
 	return slices.Clone(l.files)
+}
+
+// KeepsLostLocks reports whether LostLocks has any, after a wait for the Release of those that may have just had their last close(2).
+func (c *Client) KeepsLostLocks(ctx context.Context) bool {
+	for began := time.Now(); len(c.LostLocks()) > 0; {
+		c.mu.Lock()
+		stays := time.Since(c.lostLocks.flushed) >= closeGrace
+		c.mu.Unlock()
+		if stays || time.Since(began) >= closeGrace || wire.Sleep(ctx, closeGrace/100) != nil {
+			return true
+		}
+	}
+	return false
 }

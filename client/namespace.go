@@ -144,25 +144,32 @@ func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
 		return Attr{}, syscall.EXDEV
 	case c.checkNode(c.ctx, node) != nil:
 		return Attr{}, syscall.ENOENT
-	case c.isLostAndNameless(node):
-		return Attr{}, syscall.ESTALE
+	}
+	if err := c.refuseIfLostAndNameless(node); err != nil {
+		return Attr{}, err
 	}
 	step := &pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: node.Ino, Place: at.encode()}}}
 	err := c.submit(ctx, c.operation(step,
 		func() { c.tree.Forget(at.key()); c.tree.Doubt(c.inode(node)) },
 		func(*pb.Outcome, stamp) error { c.tree.Remember(at.key(), node.id(), c.tree.Stamp()); return nil }))
 	if err != nil {
-		return Attr{}, err
+		return Attr{}, cmp.Or(c.refuseIfLostAndNameless(node), err)
 	}
 	return c.statChanged(ctx, node)
 }
 
-// isLostAndNameless keeps a file that may have lost writes from being published before its shard has reaped it. It takes Client.mu.
-func (c *Client) isLostAndNameless(node Node) bool {
+// refuseIfLostAndNameless keeps a file that may have lost writes from being published before its shard has reaped it. It takes Client.mu.
+func (c *Client) refuseIfLostAndNameless(node Node) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := c.tree.Known(node.id())
-	return n != nil && (n.fenced > 0 || n.wasFenced) && n.Record().GetLinks() == 0
+	switch n := c.tree.Known(node.id()); {
+	case n == nil || n.Record().GetLinks() != 0:
+	case n.fenced > 0: // Its writer must not take the loss for a missing directory.
+		return errFenced
+	case n.wasFenced:
+		return syscall.ESTALE
+	}
+	return nil
 }
 
 // statChanged returns the attributes of a node after a change that succeeded. If

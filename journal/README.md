@@ -320,8 +320,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Open |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
 | [Two files that rollbacks had made from one shared their locks](bug-fix-two-restored-files-share-their-locks.md) | Fixed |
-| [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Open |
-| [After a reset, a background child of a lock's former holder changes the tree](bug-fix-background-child-passes-a-lost-lock.md) | Open |
+| [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Partly fixed |
+| [After a reset, a background child of a lock's former holder changes the tree](bug-fix-background-child-passes-a-lost-lock.md) | Fixed |
 | [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md) | Open |
 | [A remount let go of the lease over dirty mapped pages](bug-admin-remount-lets-go-of-dirty-mapped-pages.md) | Fixed |
 | [The upgrade's `remount` failed a mapping whose page another mount had written](bug-admin-upgrading-remount-fails-mapped-writes.md) | Fixed |
@@ -346,7 +346,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Fixed |
 | [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Fixed |
 | [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Fixed |
-| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
+| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Partly fixed |
 | [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Fixed |
 | [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Fixed |
 | [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Fixed |
@@ -386,7 +386,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A late answer could hide a new quota on an open file](bug-late-answer-calls-off-a-question-about-a-quota.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
-| [A mount without a trusted clock took two system calls for one](bug-two-calls-are-taken-for-one.md) | Fixed, but for a limit |
+| [A mount without a trusted clock took two system calls for one](bug-two-calls-are-taken-for-one.md) | Partly fixed |
 | [After a rollback, a mapped writer's close gave EIO, and not ESTALE](bug-mapped-writer-gets-eio-after-a-rollback.md) | Fixed |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | A limit |
 | [A splice was taken for a part of its thread's next write](bug-mount-splice-taken-for-a-write.md) | Fixed |
@@ -735,15 +735,17 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A failed task's moved directory gives everybody EIO, and no reset helps](bug-task-moved-directory-gives-everybody-eio.md) | Fixed |
 | [In a pinned task, `sync` refused trees that are apart](bug-user-pinned-task-cannot-sync.md) | Fixed |
 | [A supervisor's credential can release anybody's hold in its subtrees, and delete the snapshot](bug-supervisor-releases-any-hold.md) | Fixed |
-| [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Open |
+| [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Fixed |
 | [`warm` exited with 0 and left out files whose directory was renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Fixed |
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
-| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
-| [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Open |
+| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Fixed |
+| [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Partly fixed |
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
-| [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
+| [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Fixed |
+| [Remounts in a row kept a new owner from the kernel](bug-remounts-put-off-a-new-owner.md) | Fixed |
+| [After a fence, `linkat` of an `O_TMPFILE` gave ENOENT](bug-link-after-a-fence-says-missing.md) | Fixed |
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Fixed |
 | [The last founder could not refill itself once the other two had been replaced](bug-raft-last-founder-cannot-refill.md) | Fixed |
 | [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Fixed |

@@ -1,6 +1,6 @@
 # After a rollback, two machines hold a lock whose file was made again
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** An independent tester of the mount's fixes (a model).
 
@@ -9,6 +9,8 @@
 **Cause** A copy [shares the locks](bug-core-rollback-lets-a-second-holder-take-a-lock.md) of the snapshot's inode, and not those of an unrelated one whose name it takes.
 By reading, the same goes for an earlier rollback's copy that is not under the original's name in the original's directory, or whose directory is on another shard.
 
-**Fix** None has been tried. The rollback's plan could name the file that each copy displaces. That covers only two files on one shard.
+**Fix** From level 3 on, the rollback's plan names the file whose path each copy takes, and the copy shares that one's locks if it is new since the snapshot and has one name.
 
-**Test** `internal/lab/e2e/reproducers/testdata/fix-rollback-frees-a-remade-lock-file/run`, marked as expected to fail.
+**What is left** An original that was only renamed comes back itself, and has locks of its own. Two files on different shards cannot share a record.
+
+**Test** `TestARollbackKeepsTheLockOfAFileThatWasMadeAgain`. The reproducer in `internal/lab/e2e/reproducers/testdata` now renames the first file, and is expected to fail.

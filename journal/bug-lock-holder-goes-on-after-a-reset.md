@@ -1,6 +1,6 @@
 # After `clients reset`, a program that has lost its lock goes on as if it had it
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -11,8 +11,9 @@
 **Fix** The mount finds the processes that have the file open. It refuses their changes, and their descendants', until the lock has been let go (`internal/mount/lost_locks.go`).
 Going by the caller of `flock` would miss a shell, for which `flock(1)` takes the lock and exits.
 
-**What is left** A mount in a container cannot tell the holder's changes from others'. It could only refuse them all, and then a reset would not free it, against O8. Its user is no sign either, since daemons change theirs after locking.
+A mount in a container [asks the host's procfs](asking-about-hidden-callers.md), and lets a change pass only if its caller cannot be one of them.
+Without that procfs it refuses all changes until the lock is let go, and logs why. A request then has only a user and a group, which daemons change after locking. So S15 and O8 cannot both hold there, and S15 wins.
 
-**Test** `TestAResetLetsNoProgramGoOnWithoutItsLock`. `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock` is expected to fail.
+**Test** `TestAResetLetsNoProgramGoOnWithoutItsLock` and `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock`.
 
-**Cost** A process that only had the file open is refused too. Until the holder lets go, each change reads its caller's ancestors in procfs.
+**Cost** A process that only had the file open is refused too. Until the holder lets go, each change reads its caller's ancestors in procfs, and in a container a file for each of the host's threads.

@@ -1,6 +1,6 @@
 # After another mount has moved the working directory, ../ reads, writes and deletes in the old parent
 
-**State** Open. `TestNoReadActsInTheFormerParentOfARemovedDirectory` is expected to fail. ESTALE for every `..` of a removed directory is left to try.
+**State** Partly fixed.
 
 **Kind** Wrong answer. The wrong file can be deleted.
 
@@ -83,4 +83,12 @@ Keeping each removed directory's last parent at the shard would take room for ev
 If the move cannot be made, as on a mount that cannot reach itself, ESTALE is the safe answer. An `fstat`, a change and an open with `O_PATH` send the same request, so a caller that cannot be traced is not refused in the last two cases above.
 
 **What failed** We gave ESTALE to the lookup that follows such a `..`. An independent tester of the fix (a model) found that the kernel only drops a name that it knows, and looks it up again.
-So the read went through all the same, and other programs' open files said "(deleted)". It was undone. Refusing the parent's GETATTR has not been tried.
+So the read went through all the same, and other programs' open files said "(deleted)". It was undone.
+
+## Reads above a removed directory
+
+A traced call that is let into such a directory now counts as a stray. If that same call next asks about the former parent, it gets ESTALE, and so does its second walk.
+That holds too if the directory was never moved, where ext4 would succeed. `find`, `du` and `rm` check where `..` has led them, so their kind of open still passes.
+A mount in a container [asks the host's procfs](asking-about-hidden-callers.md), and refuses changes and opens of files. Without any procfs, `fstat` sends the same request, and all pass.
+
+**Test** `TestNoReadActsInTheFormerParentOfARemovedDirectory`. `TestNoReadActsInTheFormerParentWithoutAnyProcfs` is expected to fail.

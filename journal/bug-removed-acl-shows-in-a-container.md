@@ -1,6 +1,6 @@
 # For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -8,6 +8,10 @@
 
 **Cause** The kernel gets the mode and the ACL in [two requests](acls.md). The made-up ACL keeps it from judging by an old mask, and only procfs tells its request from a program's.
 
-**What is left to try** Ending that time as soon as the new mode has been [handed over](handing-over-permissions.md).
+**Fix** No ACL is made up unless an old mask gave more than the present mode does. A mount in a container [asks the host's procfs](asking-about-hidden-callers.md) whether the call is `getxattr`.
 
-**Test** `TestAnUnseenCallerReadsNoACLAfterItsRemoval` is expected to fail.
+**What is left** A mount that sees no system call. The kernel sends one and the same request for `getxattr` and for a check, and a check has read the mode before it asks.
+ENODATA would let a check that began before the removal take the old mask for the group's rights. A wait or a hand-over does not reach the mode that it has read, and an error would fail every check.
+So no answer seems right for both, and the made-up ACL is the one that grants nothing. A second reader has yet to check this.
+
+**Test** `TestAnUnseenCallerReadsNoACLAfterItsRemoval`. `TestNoACLIsReadAfterItsRemovalWithoutAnyProcfs` is expected to fail.

@@ -9,9 +9,10 @@
 **Cause** FUSE names only a caller's primary group.
 
 **Fix** For a setgid file of another group than the caller's first, the mount reads the others from procfs.
+A mount in a container [asks the host's](asking-about-hidden-callers.md).
 
-**What is left to try** A mount in a container sees no groups, and clears the bit, which is the safe side. It could search the host's procfs, but would have to at each write.
+**What is left** A mount without any procfs gets the same request from a member and from a stranger, and must clear the bit for the stranger. It clears it for both, which is the safe side. A second reader has yet to check this.
 
-**Test** `TestAWriteByAMemberOfItsGroupLeavesAFileSetgid`. `TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid` is expected to fail.
+**Test** `TestAWriteByAMemberOfItsGroupLeavesAFileSetgid` and `TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid`. `TestAWriteByAMemberLeavesAFileSetgidWithoutAnyProcfs` is expected to fail.
 
-**Cost** A read in procfs for each write to such a file.
+**Cost** A read in procfs for each write to such a file, and in a container one for each of the host's threads.

@@ -1,6 +1,6 @@
 # Open directory listings make a `remount` hold all calls for seconds
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,9 @@ Programs keep 1,000 descriptors of a directory of 3,000 frames, which they have 
 
 **Cause** `shedNodes` (internal/mount/remount.go:161) bounds the state by inodes and mapped bytes alone. `save` (internal/mount/handover.go:181) copies every open listing, and `Encode` (handover.go:51) puts them all in one gob, which journal/remount.md found too slow for inodes.
 
-**Proposed fix** Count listings against `maxStateBytes`, and write their entries as plain bytes. Not tried. A quicker encoding alone might pass, and leave the pause without a bound. Open files are not counted either, though 15,000 took only 0.15 s.
+**Fix** Above 100,000 names, the mount writes its listings to a file in memory while it still serves, and hands over only the descriptor. Each comes back when it is next read (`internal/mount/shelf.go`).
+The longest `stat` of the reproducer took 0.11 s. Counting them against `maxStateBytes` would have refused such remounts.
 
-**Test** `TestReproducers/task-remount-stalls-on-open-listings`, which is expected to fail.
+**Test** `TestLargeListingsAreHandedOverAheadAndKeepTheirPlaces`.
+
+**Cost** While such listings are open, the mount cannot go back to the last release's program.

@@ -1,6 +1,6 @@
 # A mount without a trusted clock took two system calls for one
 
-**State** Fixed, but for a limit.
+**State** Partly fixed.
 
 **Kind** Wrong answers.
 
@@ -26,5 +26,6 @@ But the first call had ended at that lookup, and the second reached the node wit
 
 **Cost** A warm task now makes 3,850 calls to servers, where an earlier build made 3,310. Other changes came between the two, and this one was not timed alone.
 
-**Limit** The kernel does not say where a call begins, and two ends at a directory stay unseen: a `stat` that a security module refuses, and one that crosses a mount which
+**What is left** The kernel does not say where a call begins, and two ends at a directory stay unseen: a `stat` that a security module refuses, and one that crosses a mount which
 is not in the caller's own table, as by `/proc/PID/root`. The thread's next call can be as old as that one, if it comes within a second, has the same registers and starts in that very directory.
+`TestAStatThatEndsInAnotherNamespacesMountIsNotContinued` is expected to fail. Only the first option above is known to end it.

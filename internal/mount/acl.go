@@ -33,6 +33,7 @@ type toldACL struct {
 	latest  acl.List  // It goes with the latest attributes in any answer,
 	checked acl.List  // and this with those in the latest answer to a GETATTR.
 	removed time.Time // When latest last became empty.
+	masks   uint32    // All the group bits that its mode has had beside an ACL.
 }
 
 // fullACL returns a node's access ACL with the entries that repeat the mode.
@@ -47,7 +48,9 @@ func (s *aclState) tell(attr client.Attr) {
 		if t.latest != "" && attr.ACL == "" {
 			t.removed = time.Now()
 		}
-		t.latest = fullACL(attr)
+		if t.latest = fullACL(attr); attr.ACL != "" {
+			t.masks |= attr.Mode & syscall.S_IRWXG
+		}
 	})
 }
 
@@ -101,17 +104,20 @@ func (r *request) accessACL() (list acl.List, err error) {
 	if isGone(err) { // It may still be somebody's working directory.
 		return r.node.acl.latest(), nil
 	}
-	if attr.ACL == "" && r.mayJudgeByOldMask() {
+	if attr.ACL == "" && r.mayJudgeByOldMask(attr.Mode) {
 		return acl.OfMode(attr.Mode), err // It overrides the kernel's mode.
 	}
 	return fullACL(attr), err
 }
 
-// mayJudgeByOldMask reports whether the kernel may be checking the caller with a mode from before the ACL was removed.
-func (r *request) mayJudgeByOldMask() (may bool) {
-	r.node.acl.ifEverSet(func(t *toldACL) { may = t.latest != "" || time.Since(t.removed) < oldMaskLimit })
+// mayJudgeByOldMask reports whether the kernel may be checking the caller with a wider mode, from before the ACL was removed.
+func (r *request) mayJudgeByOldMask(mode uint32) (may bool) {
+	r.node.acl.ifEverSet(func(t *toldACL) { may = t.masks&^mode != 0 && (t.latest != "" || time.Since(t.removed) < oldMaskLimit) })
 	if !may {
 		return false
+	} else if !caller.IsVisible(r.caller.Pid) {
+		reads, _ := r.ask(func(t caller.Thread) bool { return t.Call().ReadsXattr() })
+		return !reads
 	}
 	var watch caller.Watch
 	defer watch.Close()

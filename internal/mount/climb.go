@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // Only a call that climbs out of a directory by ".." needs the dentry to be under the true parent (moved.go),
@@ -18,6 +19,7 @@ type stray struct {
 	dir, parent *node
 	climbed     bool // It has been refused at the parent, and its call starts again.
 	since       time.Time
+	call        *caller.SystemCall // If set, no other counts.
 }
 
 // climbs reports whether a thread must be taken to climb out of a directory.
@@ -42,14 +44,27 @@ func (r *request) mayClimbUnseen() bool {
 var errRemovedDir = errors.New("a change leads through a directory that another client has removed")
 
 // letIntoRemoved judges a caller in a directory that has no parent, given the error of its stat. Another client may have
-// moved it first, and nobody remembers where. A change could succeed only by way of "..", and might then hit the wrong file.
-func (r *request) letIntoRemoved(err error) error {
+// moved it first, and nobody remembers where. So ".." might lead to the wrong file, and is refused. A change could succeed in no other way.
+func (r *request) letIntoRemoved(err error, hasClimbed bool) error {
 	switch {
 	case r.table.Parent(r.node) == nil: // This mount has removed it.
+		return nil
 	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.
 		return r.letInAstray()
-	case r.systemCall().ChangesByPath():
+	case !caller.IsVisible(r.caller.Pid):
+		if leaves, _ := r.ask(func(t caller.Thread) bool { c := t.Call(); return c.ChangesByPath() || c.OpensFile() }); leaves {
+			return errRemovedDir
+		}
+		return nil
+	}
+	switch call := r.systemCall(); {
+	case call.ChangesByPath(), call.OpensPath():
 		return errRemovedDir
+	case call == caller.Unknown, call.OpensForTreeWalk():
+	case hasClimbed:
+		return errWalkAgain
+	case !call.StatsDescriptor():
+		r.noteStray(&call)
 	}
 	return nil
 }
@@ -60,16 +75,20 @@ func (r *request) letInAstray() error {
 	if r.caller.Pid == 0 || r.systemCall().OpensPath() {
 		return errWalkAgain
 	}
+	r.noteStray(nil)
+	return nil
+}
+
+func (r *request) noteStray(call *caller.SystemCall) {
 	m, parent := r.moves, r.table.Parent(r.node)
 	m.mu.Lock()
 	maps.DeleteFunc(m.strays, func(_ uint32, s stray) bool { return time.Since(s.since) > walkPatience })
 	m.lastStray = time.Now()
-	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray}
+	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray, call: call}
 	m.mu.Unlock()
 	if parent != nil && parent.ID == client.Root {
 		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
 	}
-	return nil
 }
 
 func (m *moves) hasStrays() bool {
@@ -79,17 +98,19 @@ func (m *moves) hasStrays() bool {
 }
 
 // hasClimbedAstray precedes each request that can be the first after a "..".
-func (m *moves) hasClimbedAstray(thread uint32, to *node) bool {
+func (r *request) hasClimbedAstray() bool {
+	m, thread := r.moves, r.caller.Pid
+	m.mu.Lock()
+	s := m.strays[thread]
+	if !s.climbed {
+		delete(m.strays, thread)
+	}
+	m.mu.Unlock()
+	if s.climbed || s.parent != r.node || time.Since(s.since) > walkPatience || s.call != nil && *s.call != r.systemCall() {
+		return false
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s := m.strays[thread]
-	if s.climbed {
-		return false
-	}
-	delete(m.strays, thread)
-	if s.parent != to || time.Since(s.since) > walkPatience {
-		return false
-	}
 	s.climbed = true
 	m.strays[thread] = s
 	return true

@@ -57,6 +57,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.ignoresLocks = in.WriteFlags&fuse.WRITE_CACHE != 0
 	r.attribute(in.Fh)
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		r.dropPrivileges()

@@ -15,13 +15,16 @@ const dots = 2
 // listing is an open directory. It keeps every name that it has fetched, so that
 // an offset, which counts the entries before it, always means the same place.
 type listing struct {
-	mu      sync.Mutex // Never contended: the kernel reads a descriptor in turn.
+	mu      sync.Mutex // Only a remount contends for it: the kernel reads a descriptor in turn.
 	names   []byte
 	entries []listed
 	more    bool
 	page    []client.Entry // The last of the entries. In a snapshot they have attributes.
 
 	rolledBack uint64 // What the first page said.
+
+	shelf     *shelf // If set, it has the names and the entries.
+	shelvedAt int64
 }
 
 type listed struct {
@@ -114,10 +117,15 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	l := f.dirs.get(in.Fh)
-	l.mu.Lock()
+	f.acquire(&l.mu)
 	defer l.mu.Unlock()
 	if in.Offset == 0 { // This is the first read, or follows rewinddir.
-		l.names, l.entries, l.more = nil, nil, true
+		l.names, l.entries, l.shelf, l.more = nil, nil, nil, true
+	} else if l.shelf != nil {
+		f.kernel.Relieve()
+		if err := l.unshelve(); err != nil {
+			return r.status(err)
+		}
 	}
 	// The kernel would have to look up a live name again before using it, so only the
 	// entries of a snapshot are worth offering. In a view they could displace a mount point.

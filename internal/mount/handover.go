@@ -52,7 +52,7 @@ type State struct {
 
 // Version implements handover.State.
 func (s *State) Version() uint32 {
-	if len(s.Receivers) > 0 || slices.ContainsFunc(s.Views, func(v viewState) bool { return len(v.Guards) > 0 }) {
+	if len(s.Receivers) > 0 || s.hasShelves() || slices.ContainsFunc(s.Views, func(v viewState) bool { return len(v.Guards) > 0 }) {
 		return 2
 	}
 	return 1
@@ -132,6 +132,8 @@ type listingState struct {
 	Entries    []listedState
 	More       bool
 	RolledBack uint64
+	Shelf      int // A descriptor, or 0.
+	ShelvedAt  int64
 }
 
 type listedState struct {
@@ -191,8 +193,8 @@ func (f *fileSystem) save(state *State, frozen *client.Frozen) error {
 	if len(state.Files) != len(frozen.State.Files) { // A release has been answered, and waits for mapped writes.
 		return errCallsUnderWay
 	}
-	for handle, l := range f.dirs.all() {
-		state.Dirs[handle] = l.save()
+	if err := s.saveListings(); err != nil {
+		return err
 	}
 	state.LastFile, state.LastDir, state.OwnOpens = f.files.last, f.dirs.last, f.ownOpens.count.Load()
 	s.saveTasks()
@@ -290,10 +292,8 @@ func (s saver) saveHandle(handle uint64) handleState {
 	return saved
 }
 
-func (l *listing) save() listingState {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	saved := listingState{Names: l.names, More: l.more, RolledBack: l.rolledBack, Entries: make([]listedState, len(l.entries))}
+func (l *listing) saveLocked() listingState {
+	saved := listingState{Names: l.names, More: l.more, RolledBack: l.rolledBack, ShelvedAt: l.shelvedAt, Entries: make([]listedState, len(l.entries))}
 	for i, e := range l.entries {
 		saved.Entries[i] = listedState{e.ino, e.nameEnd, e.kind}
 	}
@@ -311,7 +311,7 @@ func (s saver) saveCalls() {
 	s.secondWalks.mu.Unlock()
 	s.moves.mu.Lock()
 	for thread, stray := range s.moves.strays {
-		if time.Since(stray.since) <= walkPatience {
+		if time.Since(stray.since) <= walkPatience && (stray.call == nil || stray.climbed) {
 			calls.Strays[thread] = strayState{numberOf(stray.dir), numberOf(stray.parent), stray.climbed}
 		}
 	}

@@ -11,38 +11,58 @@ import (
 
 // A reset frees a stuck mount, but a program that has lost a lock in the fence must not go on as if it had it.
 // A lock goes with its descriptor, so whoever has that file open at the first request after the loss counts as its holder.
-// They and their descendants are refused as a failed task is, until the lock has been let go.
+// They and their descendants are refused as a failed task is, until the lock has been let go. So is a caller who cannot be told from them.
 
 // formerHolders has those processes, by the handle that has lost the lock. The zero value is ready.
 type formerHolders struct {
-	mu     sync.Mutex // It is held while procfs is searched.
-	byFile map[*client.File][]*caller.Handle
+	mu     sync.Mutex // It is held while their files in procfs are read.
+	byLoss map[loss]*caller.Family
 }
 
-// actsUnderLostLock reports whether the caller is one of them.
-func (r *request) actsUnderLostLock() (acts bool) {
-	lost, all := r.client.LostLocks(), &r.formerHolders
-	if len(lost) == 0 || !caller.IsVisible(r.caller.Pid) {
+// loss is a lost lock as one procfs shows it. A mount in a container may have callers of both kinds.
+type loss struct {
+	file   *client.File
+	procfs caller.Host
+}
+
+// mayActUnderLostLock reports whether the caller may be one of them.
+func (r *request) mayActUnderLostLock() bool {
+	lost := r.client.LostLocks()
+	// A family must meet a stranger before that has the file open.
+	if len(lost) == 0 || r.ignoresLocks && !slices.ContainsFunc(lost, func(f *client.File) bool { return f.Node() == r.node.ID }) {
 		return false
 	}
-	r.kernel.Relieve()
+	families := r.familiesOf(lost)
+	acts, known := r.ask(func(t caller.Thread) bool {
+		r.formerHolders.mu.Lock()
+		defer r.formerHolders.mu.Unlock()
+		return slices.ContainsFunc(families, func(f *caller.Family) bool { return f.Has(t) })
+	})
+	return !r.ignoresLocks && (acts || !known) && r.client.KeepsLostLocks(r.ctx)
+}
+
+func (r *request) familiesOf(lost []*client.File) (families []*caller.Family) {
+	all, procfs := &r.formerHolders, r.host
+	if r.kernel.Relieve(); caller.IsVisible(r.caller.Pid) {
+		procfs = "/proc"
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.byFile == nil {
-		all.byFile = map[*client.File][]*caller.Handle{}
+	if all.byLoss == nil {
+		all.byLoss = map[loss]*caller.Family{}
 	}
-	maps.DeleteFunc(all.byFile, func(file *client.File, _ []*caller.Handle) bool { return !slices.Contains(lost, file) })
+	maps.DeleteFunc(all.byLoss, func(l loss, _ *caller.Family) bool { return !slices.Contains(lost, l.file) })
 	for _, file := range lost {
-		if _, known := all.byFile[file]; !known {
-			all.byFile[file] = caller.Openers(r.kernel.Number(), inodeNumber(file.Node()))
+		l := loss{file, procfs}
+		if all.byLoss[l] == nil {
+			all.byLoss[l] = caller.FamilyOf(procfs, r.kernel.Number(), inodeNumber(file.Node()))
+			if !caller.IsVisible(r.caller.Pid) && !r.host.ShowsAll() {
+				r.log.Warn("without --host-proc, changes are refused even after a reset, until the holder of a lost lock lets go", "inode", file.Node().Ino)
+			}
 		}
+		families = append(families, all.byLoss[l])
 	}
-	holders := slices.Concat(slices.Collect(maps.Values(all.byFile))...)
-	caller.SearchAncestors(r.caller.Pid, func(process uint32) bool {
-		acts = slices.ContainsFunc(holders, func(h *caller.Handle) bool { return h.ID == process && h.Exists() })
-		return acts
-	})
-	return acts
+	return families
 }
 
 // barred returns an origin whose changes the client refuses.

@@ -140,7 +140,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, f.exists, config.TableBytes) })
-	owned.Go(f.pollOpenNodes)
+	inherited := f.table.AllOpen()
+	owned.Go(func() { f.pollOpenNodes(inherited) })
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.

@@ -101,7 +101,7 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 		attr, at, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
 		switch {
 		case isGone(err) || err == nil && at == (client.Place{}):
-			return attr, cmp.Or(r.letIntoRemoved(err), err)
+			return attr, cmp.Or(r.letIntoRemoved(err, climbs), err)
 		case err != nil || r.table.IsIn(r.node, at.Dir):
 			return attr, err
 		case guides == 0:

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -99,7 +100,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	victim := f.table.Dentry(at)
 	r.holdsLocksAt(victim)
 	r.beganWithLookupOf(at)
-	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
+	err := r.removing([]*node{at.Dir}, []*dentry{victim}, func(ctx context.Context) error { return f.client.Remove(ctx, at.ByID(), dir) })
 	if err == nil {
 		f.doubtLinks(victim)
 		f.table.Move(victim, place{})
@@ -132,7 +133,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		return r.stale()
 	}
 	r.beganWithLookupOf(from)
-	if err := f.client.Rename(r.asRemover(source, target), from.ByID(), to.ByID(), flags); err != nil {
+	rename := func(ctx context.Context) error { return f.client.Rename(ctx, from.ByID(), to.ByID(), flags) }
+	if err := r.removing([]*node{from.Dir, to.Dir}, []*dentry{source, target}, rename); err != nil {
 		return r.status(err)
 	}
 	if flags != client.Exchange {

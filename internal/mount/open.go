@@ -37,6 +37,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		return fuse.EROFS
 	}
 	if !r.node.ID.ReadOnly() {
+		r.ignoresLocks = in.Flags&openFlags == syscall.O_RDONLY
 		r.attribute(0)
 		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
 			return fuse.Status(syscall.ESTALE)

@@ -149,10 +149,11 @@ func (r *request) noteFinder(at place, n *node) {
 // attribute gives the request's context its origin. The handle is that of a file, or else 0.
 func (r *request) attribute(handle uint64) {
 	_ = r.checkPlace() // The client refuses the change if that fails.
-	if r.origin = r.findOrigin(handle); r.actsUnderLostLock() {
-		r.origin = barred(r.origin)
+	origin := r.findOrigin(handle)
+	if r.origin = origin; r.mayActUnderLostLock() {
+		origin = barred(origin)
 	}
-	r.ctx = client.WithOrigin(r.ctx, r.origin)
+	r.ctx = client.WithOrigin(r.ctx, origin)
 }
 
 func (r *request) findOrigin(handle uint64) *client.Origin {

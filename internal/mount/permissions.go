@@ -95,6 +95,12 @@ func (h *heldPermissions) needsMoreThanALookup() (needs bool) {
 	return needs
 }
 
+// mayNameOwner reports whether a user is the latest owner, or may be until a hand-over has ended.
+func (h *heldPermissions) mayNameOwner(uid uint32) (may bool) {
+	h.locked(func() { may = h.latest.owner.Uid == uid || h.unasked && h.underWay != nil })
+	return may
+}
+
 // offer begins a try at a hand-over, and returns what must follow its success. That reports whether an imposed answer may yet undo it.
 func (h *heldPermissions) offer(attr fuse.Attr) (taken func() (mayBeUndone bool)) {
 	h.mu.Lock()

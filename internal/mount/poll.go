@@ -16,10 +16,9 @@ import (
 
 const openPoll = client.MaxAge / 2
 
-// pollOpenNodes ends with the mount.
-func (f *fileSystem) pollOpenNodes() {
-	var wasOpen map[*node]int
-	for wire.AwaitTick(f.ctx, openPoll) == nil {
+// pollOpenNodes ends with the mount. It begins with a round, or remounts in a row could put all off.
+func (f *fileSystem) pollOpenNodes(wasOpen map[*node]int) {
+	for atOnce := len(wasOpen) > 0; atOnce || wire.AwaitTick(f.ctx, openPoll) == nil; atOnce = false {
 		isOpen, polled := f.tasks.withoutUnwatched(f.table.AllOpen()), map[client.Node][]*node{}
 		for n, handles := range isOpen {
 			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasReader() || n.mayHavePages()) { // A brief listing or save costs no call.

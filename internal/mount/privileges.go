@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,9 +23,8 @@ func (r *request) dropPrivileges() {
 
 // groupFor returns a setgid file's group if the caller is seen to be a member, and otherwise the one that FUSE names.
 func (r *request) groupFor(mode, group uint32) uint32 {
-	if mode&syscall.S_ISGID != 0 && mode&syscall.S_IFMT == syscall.S_IFREG && group != r.caller.Gid {
-		r.kernel.Relieve()
-		if others, _ := caller.Groups(r.caller.Pid); slices.Contains(others, group) {
+	if mode&(syscall.S_ISGID|syscall.S_IXGRP) == syscall.S_ISGID && mode&syscall.S_IFMT == syscall.S_IFREG && group != r.caller.Gid {
+		if isMember, _ := r.ask(func(t caller.Thread) bool { return t.IsIn(group) }); isMember {
 			return group
 		}
 	}
@@ -43,11 +41,11 @@ func (r *request) hasPrivileges(attr client.Attr) bool {
 // chown(-1, -1), and checks no permission. It also sends it before a write or a fallocate, but those clear the bits by themselves.
 func (r *request) setNothing() (client.Attr, error) {
 	attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
-	switch who := r.caller; {
+	switch {
 	case err != nil:
 		return attr, err
 	case !r.hasPrivileges(attr): // It only sets the ctime.
-	case who.Uid == attr.UID, who.Uid == 0 && !caller.IsVisible(who.Pid), caller.IsCapable(who.Pid, 1<<unix.CAP_FOWNER, attr.UID, attr.GID):
+	case r.mayDropPrivileges(attr):
 		r.dropPrivileges()
 	case r.node.pages.HasAppender() || r.node.pages.HasPlainWriter():
 		if call := r.systemCall(); !call.ChangesByPath() && call.Number != unix.SYS_FCHOWN {
@@ -58,6 +56,15 @@ func (r *request) setNothing() (client.Attr, error) {
 		return attr, syscall.EPERM
 	}
 	return r.client.SetAttr(r.ctx, r.node.ID, client.AttrChange{})
+}
+
+// mayDropPrivileges lets a root do so of whom nothing is known, since to keep the bits is not the safe side.
+func (r *request) mayDropPrivileges(attr client.Attr) bool {
+	if r.caller.Uid == attr.UID || r.caller.Uid != 0 && !caller.IsVisible(r.caller.Pid) {
+		return r.caller.Uid == attr.UID
+	}
+	is, known := r.isCapable(1<<unix.CAP_FOWNER, attr.UID, attr.GID)
+	return is || !known
 }
 
 // dropPrivilegesNow follows dropPrivileges, for a fallocate that may change nothing else.

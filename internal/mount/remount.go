@@ -156,6 +156,9 @@ func (f *fileSystem) prepareHold(ctx context.Context) error {
 	if err := f.shedNodes(ctx); err != nil {
 		return err
 	}
+	if err := f.shelveListings(); err != nil {
+		return err
+	}
 	if f.client.Settle(ctx) != nil {
 		return fmt.Errorf("%w; try again", client.ErrBusy)
 	}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 // These are from linux/fuse.h.
-const opLookup, opSetAttr, opMknod, opRmdir, opSetXattr, opRemoveXattr, opFsyncDir = 1, 4, 8, 11, 21, 24, 30
+const opLookup, opSetAttr, opMknod, opRmdir, opSetXattr, opRemoveXattr, opFsyncDir, opSetLk, opSetLkw = 1, 4, 8, 11, 21, 24, 30, 32, 33
 
 // request is one request of the kernel, while it is being answered.
 type request struct {
@@ -20,8 +21,10 @@ type request struct {
 	ctx           context.Context // It is life, or is derived from that.
 	life          *requestContext
 	caller        requester
+	opcode        uint32
 	node          *node
 	origin        *client.Origin // Set by attribute.
+	ignoresLocks  bool           // It changes nothing, or has no caller (lost_locks.go).
 	waitsUnlocked bool           // Its answer must be stale() (unlocked_wait.go).
 	locked        []*node        // See holdsLockOf.
 	walker        *walker        // Set if the request has taken its thread's (walks.go).
@@ -36,7 +39,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	if held := f.receivers.heldBy(header.Pid, n); held != nil {
 		ctx.inner = client.Receiving(ctx.inner, held)
 	}
-	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, node: n}
+	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, opcode: header.Opcode, node: n}
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if locksItsNode(header.Opcode) {
@@ -139,6 +142,9 @@ func (f *fileSystem) acquire(mu *sync.Mutex) {
 // once more, and finds what has the name now. A directory that has gone gives ENOENT, as on
 // a local disk, since it may be the caller's working directory.
 func (r *request) status(err error) fuse.Status {
+	if errors.Is(err, errWalkAgain) {
+		return r.stale()
+	}
 	errno := client.Errno(err)
 	if errno == syscall.ESTALE && !r.lostPin(err) && r.node.ID.IsDir() {
 		return fuse.ENOENT

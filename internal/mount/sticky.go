@@ -2,6 +2,10 @@ package mount
 
 import (
 	"context"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -17,12 +21,30 @@ func (r *request) noteTold(at place, attr client.Attr) {
 	}
 }
 
-// asRemover returns the context for taking away some names, whose latest answers may be nil.
-func (r *request) asRemover(names ...*dentry) context.Context {
-	if r.caller.Uid == 0 {
-		return r.ctx
+// removing takes away names in some directories. The answers for those may be nil.
+// A root that may lack the capability has the kernel judge again, if a name has come to lead elsewhere.
+func (r *request) removing(dirs []*node, names []*dentry, remove func(context.Context) error) error {
+	isAnothers := func(dir *node) bool {
+		told := r.table.LastAttr(dir)
+		return told.Mode&syscall.S_ISVTX != 0 && told.Uid != 0 && !dir.ID.ReadOnly()
 	}
-	return client.ObeySticky(r.ctx, r.caller.Uid, r.judged(names...)...)
+	if r.caller.Uid != 0 {
+		return remove(client.ObeySticky(r.ctx, r.caller.Uid, r.judged(names...)...))
+	} else if !slices.ContainsFunc(dirs, isAnothers) {
+		return remove(r.ctx)
+	}
+	var found []uint64
+	for _, name := range names {
+		if name != nil {
+			found = append(found, name.Node().ID.Ino)
+		}
+	}
+	if err := remove(client.ObeySticky(r.ctx, 0, found...)); client.Errno(err) != syscall.EPERM {
+		return err
+	} else if is, _ := r.isCapable(1<<unix.CAP_FOWNER, 0, 0); is {
+		return remove(r.ctx)
+	}
+	return errWalkAgain
 }
 
 // judged returns the inodes that the kernel is known to have checked for this call.

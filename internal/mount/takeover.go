@@ -42,6 +42,9 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 	}
 	from.Part.Commit()
 	state.Descriptors.Own()
+	for _, listing := range l.dirs.all() {
+		listing.shelf.own()
+	}
 	listed := from.Client.Resume()
 	l.kernel.StartGuard()
 	if state.Self.Pinned != 0 {
@@ -94,9 +97,7 @@ func (l *lobby) restore(config Config) (err error) {
 	for i, n := range nodes {
 		r.restoreNode(n, &state.Nodes[i])
 	}
-	for handle, saved := range state.Dirs {
-		l.dirs.restore(handle, saved.restore())
-	}
+	r.restoreListings()
 	r.restoreCalls(state.Calls)
 	l.files.last, l.dirs.last = state.LastFile, state.LastDir
 	l.ownOpens.count.Store(state.OwnOpens)
@@ -121,7 +122,7 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 		n.standIn = &standIn{r.table.Find(saved.StandIn.Usual), saved.StandIn.FormerNames}
 	}
 	if n.acl.lastAsked.Store(saved.ACLAsked); saved.ACL != nil {
-		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed})
+		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed, masks: 0o070})
 	}
 	n.finders.outside.Store(saved.FoundOutside)
 	for _, number := range saved.Finders {
@@ -183,7 +184,7 @@ func (r restorer) restoreCalls(saved callsState) {
 	r.secondWalks.mustWait, r.walkers.hidden = saved.SecondWalks, r.client.BeginWalk(client.Root)
 	for thread, s := range saved.Strays {
 		r.moves.lastStray = time.Now()
-		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray}
+		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray, nil}
 	}
 	r.proofs.byUser = map[uint32][]*proof{}
 	for _, p := range saved.Proofs {

@@ -35,6 +35,24 @@ func TestALockFollowsItsFileThroughRollbacks(t *testing.T) {
 	})
 }
 
+func TestARollbackKeepsTheLockOfAFileThatWasMadeAgain(t *testing.T) {
+	supervise(t, func(s supervised) {
+		lock := func(name string) error {
+			file, err := s.Connect(name).FS().Open(s.ctx, "x/work/lock", os.O_RDONLY, 0)
+			s.must(err)
+			return file.SetLock(s.ctx, client.Lock{Kind: client.Exclusive, End: 9, Owner: 1})
+		}
+		s.write("x/work/lock", "old")
+		good := s.snapshot("x", "good")
+		s.write("x/work/new", "pid")
+		s.must(s.a.Rename(s.ctx, "x/work/new", "x/work/lock", 0), lock("first"))
+		for _, rival := range []string{"second", "third"} {
+			s.rollBack("x", good)
+			s.wantErrno(lock(rival), syscall.EAGAIN)
+		}
+	})
+}
+
 func TestTwoFilesThatRollbacksMadeOfOneShareNoLock(t *testing.T) {
 	supervise(t, func(s supervised) {
 		s.write("x/db", "old", "y/other", "")

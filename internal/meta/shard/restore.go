@@ -230,7 +230,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn, inode.Announced = 0, 0, 0, 0, nil, 0
 		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
-		if inode.LockedAs = 0; u.Level >= level.Three && u.replacesLockedFile(job, original) {
+		if inode.LockedAs = u.displacedLocks(job, edit, original); inode.LockedAs == 0 && u.Level >= level.Three && u.replacesLockedFile(job, original) {
 			inode.LockedAs = lockedAs(original)
 		}
 		if u.Level == level.Disk5 {
@@ -262,6 +262,19 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 }
 
 func lockedAs(file *pb.Inode) uint64 { return cmp.Or(file.GetLockedAs(), file.GetIno()) }
+
+// displacedLocks returns the lockedAs of the file whose path a copy takes, or 0 if that or another copy may keep those locks under a name.
+func (u *update) displacedLocks(job *pb.Restore, edit *pb.Edit_Copy, original *pb.Inode) uint64 {
+	if edit.Displaces == 0 || u.Level < level.Three {
+		return 0
+	}
+	file := u.Inode(realm.Ino(edit.Displaces), realm.Live)
+	isOld := func(ino uint64) bool { return u.Inode(realm.Ino(ino), realm.Position(job.Snapshot.Sequence)) != nil }
+	if len(file.GetParents()) != 1 || isOld(file.Ino) || lockedAs(file) != lockedAs(original) && isOld(lockedAs(file)) {
+		return 0
+	}
+	return lockedAs(file)
+}
 
 // replacesLockedFile reports whether a restore is a rollback that takes the last names of a snapshot's file, or of the copy that an
 // earlier one put in its place. The new copy is then the same file to those who lock it. So no two files with names share locks.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/timeline/restore"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -162,6 +163,11 @@ func (r restorer) Depth(dir uint64) (depth int) {
 func (r restorer) Height(dir uint64) (levels int) {
 	r.group.View(func(state pebble.Reader) { levels = height(readDir(state, dir)) })
 	return levels
+}
+
+func (r restorer) KeepsLocks() (keeps bool) {
+	r.group.View(func(pebble.Reader) { keeps = r.machine.level() >= level.Three })
+	return keeps
 }
 
 func (r restorer) HasSnapshots(dir uint64) (has bool) {

@@ -71,13 +71,8 @@ func Parent(process uint32) uint32 {
 
 // Groups returns a thread's supplementary groups, if it can be seen.
 func Groups(thread uint32) (groups []uint32, known bool) {
-	_, rest, known := strings.Cut(read(thread, "status"), "\nGroups:")
-	line, _, _ := strings.Cut(rest, "\n")
-	for word := range strings.FieldsSeq(line) {
-		group, _ := strconv.ParseUint(word, 10, 32) // The kernel has written it.
-		groups = append(groups, uint32(group))
-	}
-	return groups, known
+	status := read(thread, "status")
+	return numbers(status, "Groups:"), status != ""
 }
 
 // Exists reports whether any thread has the id. It sends no signal.
@@ -139,16 +134,16 @@ func isShell(link string) bool {
 	return slices.Contains(shells, filepath.Base(strings.TrimSuffix(program, " (deleted)")))
 }
 
-// IsCapable reports whether a thread is seen to have some capabilities, given as bits, over a file with this owner and group.
-func IsCapable(thread uint32, needed uint64, uid, gid uint32) bool {
-	effective, _ := field(read(thread, "status"), "CapEff:", 16)
-	return effective&needed == needed && isMapped(thread, "uid_map", uid) && isMapped(thread, "gid_map", gid)
+// IsCapable reports whether the thread has some capabilities, given as bits, over a file with this owner and group.
+func (t Thread) IsCapable(needed uint64, uid, gid uint32) bool {
+	effective, _ := field(t.read("status"), "CapEff:", 16)
+	return effective&needed == needed && t.isMapped("uid_map", uid) && t.isMapped("gid_map", gid)
 }
 
 // isMapped reports whether a thread's user namespace has a user or a group. Anybody can have
 // capabilities in a namespace of her own, and they count only for those.
-func isMapped(thread uint32, mapName string, id uint32) bool {
-	theirs := read(thread, mapName)
+func (t Thread) isMapped(mapName string, id uint32) bool {
+	theirs := t.read(mapName)
 	if ours, _ := os.ReadFile("/proc/self/" + mapName); theirs != "" && string(ours) == theirs {
 		return true
 	}

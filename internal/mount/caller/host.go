@@ -31,15 +31,15 @@ const (
 // Its directory shows only to one who may look at others' processes, without which another user's exit would be missed.
 func (h Host) ShowsAll() bool {
 	_, err := os.Readlink(string(h) + "/2/cwd")
-	return err == nil && hostThread(h+"/2").read("comm") == "kthreadd\n"
+	return err == nil && Thread(h+"/2").read("comm") == "kthreadd\n"
 }
 
 // possibleCallers returns the threads that sleep in FUSE, or are runnable.
-func (h Host) possibleCallers() (threads []hostThread) {
+func (h Host) possibleCallers() (threads []Thread) {
 	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // Without any, no caller is recognised.
 	for _, process := range processes {
 		for _, dir := range threadsOf(process) {
-			if t := hostThread(dir); !t.sleepsElsewhere() {
+			if t := Thread(dir); !t.sleepsElsewhere() {
 				threads = append(threads, t)
 			}
 		}
@@ -62,7 +62,7 @@ func threadsOf(process string) []string {
 
 // Waiter is a thread that may be waiting for the answer to a FLUSH.
 type Waiter struct {
-	thread hostThread
+	thread Thread
 	seen   time.Time
 	runs   uint64 // How often it had been given a processor, or 0 if it was not seen asleep.
 	hears  bool   // It is in close(2), and no shell.
@@ -111,16 +111,16 @@ func WasClose(waiters []Waiter) bool {
 	return len(woken) > 0 && !slices.ContainsFunc(woken, func(w Waiter) bool { return !w.hears })
 }
 
-// hostThread is a thread's directory in a Host.
-type hostThread string
+// Thread is a thread's directory in a procfs.
+type Thread string
 
-func (t hostThread) read(name string) string {
+func (t Thread) read(name string) string {
 	text, _ := os.ReadFile(string(t) + "/" + name)
 	return string(text)
 }
 
 // schedule returns a thread's processor time, and how often it has been given a processor. Both are 0 if it has gone.
-func (t hostThread) schedule() (used time.Duration, runs uint64) {
+func (t Thread) schedule() (used time.Duration, runs uint64) {
 	var waited uint64
 	_, _ = fmt.Sscan(t.read("schedstat"), &used, &waited, &runs)
 	return used, runs
@@ -128,7 +128,7 @@ func (t hostThread) schedule() (used time.Duration, runs uint64) {
 
 // sleepsElsewhere goes by the name of the kernel's function in which the thread sleeps.
 // If a kernel has other names, no FLUSH is found to be a close, which is safe.
-func (t hostThread) sleepsElsewhere() bool {
+func (t Thread) sleepsElsewhere() bool {
 	function := t.read("wchan")
 	return function != "0" && !isFUSE(function)
 }
@@ -138,7 +138,7 @@ func isFUSE(function string) bool {
 }
 
 // asWaiter returns the zero Waiter if the thread is waiting for no FLUSH. One that is runnable may be about to fall asleep in one.
-func (t hostThread) asWaiter(deadline time.Time) Waiter {
+func (t Thread) asWaiter(deadline time.Time) Waiter {
 	atFirst, _ := t.schedule()
 	for ; time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		used, runs := t.schedule()
@@ -156,7 +156,7 @@ func (t hostThread) asWaiter(deadline time.Time) Waiter {
 }
 
 // describe is asWaiter for a thread that sleeps in FUSE.
-func (t hostThread) describe(runs uint64) Waiter {
+func (t Thread) describe(runs uint64) Waiter {
 	if !strings.Contains(t.read("status"), "\nVmSize:") { // An exit gives up the memory before the files, and can begin in any call.
 		return Waiter{t, time.Now(), runs, false}
 	}
@@ -172,7 +172,7 @@ func (t hostThread) describe(runs uint64) Waiter {
 }
 
 // systemCall returns "" if it cannot be read in time.
-func (t hostThread) systemCall() string {
+func (t Thread) systemCall() string {
 	text := make(chan string, 1)
 	go func() { text <- t.read("syscall") }() // It ends with the execve that it waits for.
 	select {

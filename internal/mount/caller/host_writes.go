@@ -14,7 +14,7 @@ type hostWrite struct {
 }
 
 // writesTo returns those of some threads' calls that wait in FUSE, for an answer or for the file's lock.
-func writesTo(inode uint64, threads []hostThread) (found []hostWrite) {
+func writesTo(inode uint64, threads []Thread) (found []hostWrite) {
 	for _, t := range threads {
 		if !isFUSE(t.read("wchan")) {
 			continue

@@ -4,26 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
-
-// Openers returns the other processes that are seen to have a descriptor of a file. It sends no file system a request.
-// Handles that are not closed are freed by the collector.
-func Openers(device, inode uint64) (found []*Handle) {
-	links, _ := filepath.Glob("/proc/[0-9]*/fd/*") // It fails only for a malformed pattern.
-	for _, link := range links {
-		if !leadsTo(link, device, inode) {
-			continue
-		}
-		process, _ := strconv.Atoi(strings.Split(link, "/")[2]) // The kernel has named it.
-		if handle := Open(uint32(process)); handle != nil && process != os.Getpid() {
-			found = append(found, handle)
-		}
-	}
-	return found
-}
 
 // OpenWritten returns an O_PATH descriptor of a file that a thread has open for writing. It sends no request either.
 func OpenWritten(thread uint32, device, inode uint64) (fd int, _ error) {

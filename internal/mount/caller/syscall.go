@@ -130,6 +130,25 @@ func (c SystemCall) OpensPath() bool {
 	return isOpen && flags&unix.O_PATH != 0
 }
 
+// OpensFile reports whether the call is an open that does not ask for a directory.
+func (c SystemCall) OpensFile() bool {
+	flags, isOpen := c.openFlags()
+	return isOpen && flags&unix.O_DIRECTORY == 0
+}
+
+// OpensForTreeWalk reports whether the call opens a directory as find, du and rm do. They climb by "..", and check where they arrive.
+func (c SystemCall) OpensForTreeWalk() bool {
+	const wanted = unix.O_DIRECTORY | unix.O_NOFOLLOW
+	flags, isOpen := c.openFlags()
+	return isOpen && flags&wanted == wanted
+}
+
+// StatsDescriptor reports whether the call is fstat, in any of its forms.
+func (c SystemCall) StatsDescriptor() bool {
+	return c.Number == unix.SYS_FSTAT || c.Number == unix.SYS_NEWFSTATAT && c.Offset&unix.AT_EMPTY_PATH != 0 ||
+		c.Number == unix.SYS_STATX && c.Count&unix.AT_EMPTY_PATH != 0
+}
+
 // MayOpenPath reports whether the call may do that without showing it.
 func (c SystemCall) MayOpenPath() bool {
 	return c.Number == Unknown.Number || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE

@@ -21,7 +21,7 @@ type Recipient interface {
 
 // Receiver is an open directory into which this process copies a snapshot.
 type Receiver struct {
-	dir        *os.File
+	dir            *os.File
 	path, entrance string
 }
 

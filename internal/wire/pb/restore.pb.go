@@ -1847,9 +1847,11 @@ func (x *Repeat_Part) GetBegan() int64 {
 
 // Copy makes an inode without links, from one of the same shard in the snapshot.
 type Edit_Copy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// From level 3 on: a file of this shard whose path the copy will take, or 0.
+	Displaces     uint64 `protobuf:"varint,611,opt,name=displaces,proto3" json:"displaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1894,6 +1896,13 @@ func (x *Edit_Copy) GetFrom() uint64 {
 func (x *Edit_Copy) GetTo() uint64 {
 	if x != nil {
 		return x.To
+	}
+	return 0
+}
+
+func (x *Edit_Copy) GetDisplaces() uint64 {
+	if x != nil {
+		return x.Displaces
 	}
 	return 0
 }
@@ -2100,17 +2109,18 @@ const file_restore_proto_rawDesc = "" +
 	"\x05asker\x18\xdf\x02 \x01(\x06R\x05asker\x12$\n" +
 	"\rsnapshot_name\x18\xde\x02 \x01(\fR\fsnapshotName\x12\x15\n" +
 	"\x05since\x18\xca\x02 \x01(\x04R\x05since\x12\x17\n" +
-	"\x06recall\x18\xb4\x01 \x01(\bR\x06recall\"\x82\x03\n" +
+	"\x06recall\x18\xb4\x01 \x01(\bR\x06recall\"\xa1\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +
 	"\x04name\x18\x02 \x01(\v2\x12.realmfs.Edit.NameH\x00R\x04name\x12(\n" +
 	"\x04link\x18\x03 \x01(\v2\x12.realmfs.Edit.LinkH\x00R\x04link\x12 \n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04H\x00R\n" +
-	"attributes\x1a*\n" +
+	"attributes\x1aI\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x1aT\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1d\n" +
+	"\tdisplaces\x18\xe3\x04 \x01(\x04R\tdisplaces\x1aT\n" +
 	"\x04Name\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12\x14\n" +

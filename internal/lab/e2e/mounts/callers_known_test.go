@@ -3,45 +3,32 @@
 package mounts
 
 import (
-	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/local"
 )
 
-func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
+func TestNoReadActsInTheFormerParentWithoutAnyProcfs(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { playAll(t, scenario{"read", testReadAboveRemoved}) })
-}
-
-func testReadAboveRemoved(t *testing.T, d dirs) {
-	shot := holdShot(t, d)
-	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
-	if notes, _ := os.ReadFile(from(shot, "/../notes")); string(notes) == "sq1" {
-		t.Error("the former parent's notes were read")
-	}
-	wantErrno(t, syscall.Stat(from(shot, "/notes"), new(syscall.Stat_t)), syscall.ENOENT)
-	check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
-	wantFile(t, d.b+"/sq1/notes", "sq1")
+	needRoot(t)
+	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
+		cluster, blind := startBlind(t)
+		testReadAboveRemoved(t, dirs{cluster.MountPath(0), blind})
+	})
 }
 
 func TestAMountThatCannotReachItselfCutsNoUnseenWrite(t *testing.T) {
 	needRoot(t)
 	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) { testWriteOnDetachedMount(t, startInContainers(t)) })
-}
-
-func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	known.Bug(t, "lock-holder-goes-on-after-a-reset", func(t *testing.T) { testResetBesideLockHolder(t, startInContainers(t)) })
 }
 
 func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
@@ -61,35 +48,52 @@ func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
 	})
 }
 
-func TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid(t *testing.T) {
+func TestAWriteByAMemberLeavesAFileSetgidWithoutAnyProcfs(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) { playInContainers(t, scenario{"write", testWriteByMember}) })
-}
-
-func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	known.RacyBug(t, "unseen-root-passes-for-the-former-owner", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-		proc := t.TempDir()
-		check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
-		blind := mountInPidNamespace(t, cluster, "--host-proc", proc)
-		check(t, unix.Unmount(proc, unix.MNT_DETACH))
-		testRootAsFormerOwner(t, dirs{cluster.MountPath(0), blind})
+	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) {
+		cluster, blind := startBlind(t)
+		testWriteByMember(t, dirs{blind, cluster.MountPath(0)})
 	})
 }
 
-func TestAnUnseenCallerReadsNoACLAfterItsRemoval(t *testing.T) {
+func TestNoACLIsReadAfterItsRemovalWithoutAnyProcfs(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	known.RacyBug(t, "removed-acl-shows-in-a-container", func(t *testing.T) {
-		playInContainers(t, scenario{"getxattr", func(t *testing.T, d dirs) {
-			path := d.a + "/file"
-			write(t, path, "")
-			check(t, errors.Join(unix.Setxattr(path, acl.AccessName, sharedWith(newOwner), 0), unix.Removexattr(path, acl.AccessName)))
-			_, err := unix.Getxattr(path, acl.AccessName, make([]byte, page))
-			wantErrno(t, err, syscall.ENODATA)
-		}})
+		_, blind := startBlind(t)
+		testRemovedACL(t, blind, 0o600)
+	})
+}
+
+func TestAStatThatEndsInAnotherNamespacesMountIsNotContinued(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	labtest.NeedTool(t, "unshare")
+	known.RacyBug(t, "two-calls-are-taken-for-one", func(t *testing.T) {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		d, buffer := withoutLeases(t), make([]byte, 1<<20) // It is too large to move with the stack.
+		status := (*unix.Stat_t)(unsafe.Pointer(&buffer[unix.PathMax]))
+		stat := func(path string) {
+			copy(buffer, path+"\x00")
+			_, _, _ = unix.Syscall6(unix.SYS_NEWFSTATAT, 0, uintptr(unsafe.Pointer(&buffer[0])), uintptr(unsafe.Pointer(status)), 0, 0, 0)
+		}
+		check(t, os.Mkdir(d.a+"/covered", 0o755))
+		held := open(t, d.b+"/covered", unix.O_PATH)
+		other := exec.Command("unshare", "-m", "sh", "-c", `mount -t tmpfs cover "$0" && echo && cat`, d.b+"/covered")
+		orders, _ := other.StdinPipe()
+		said, _ := other.StdoutPipe()
+		check(t, other.Start())
+		defer func() { _, _ = orders.Close(), other.Wait() }()
+		_, err := said.Read(make([]byte, 1))
+		check(t, err)
+		for range 10 { // A shard gives the lease to one who keeps asking.
+			stat(fmt.Sprint("/proc/", other.Process.Pid, "/root", d.b, "/covered"))
+		}
+		check(t, os.Chmod(d.a+"/covered", 0o700))
+		if stat(reopen(held)); status.Mode&0o777 != 0o700 {
+			t.Errorf("after a chmod, it has mode %o", status.Mode)
+		}
 	})
 }

@@ -19,6 +19,7 @@ func TestAnUnnamedFileThatHasLostWritesGetsNoName(t *testing.T) {
 	path := open(t, reopen(file), unix.O_PATH)
 	loseDuring(t, cluster, func() { writeAt(t, file, 0, "lost") })
 	wantErrno(t, file.Sync(), syscall.EIO)
+	wantErrno(t, unix.Linkat(unix.AT_FDCWD, reopen(path), unix.AT_FDCWD, dir+"/frame", unix.AT_SYMLINK_FOLLOW), syscall.EIO)
 	for range 2 { // The second time it is closed.
 		if unix.Linkat(unix.AT_FDCWD, reopen(path), unix.AT_FDCWD, dir+"/frame", unix.AT_SYMLINK_FOLLOW) == nil {
 			t.Fatal("it has been linked")

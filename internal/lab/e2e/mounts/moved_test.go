@@ -396,3 +396,23 @@ func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needHostProc(t)
+	t.Run("on the host", func(t *testing.T) { playAll(t, scenario{"read", testReadAboveRemoved}) })
+	t.Run("in a container", func(t *testing.T) { playInContainers(t, scenario{"read", testReadAboveRemoved}) })
+}
+
+func testReadAboveRemoved(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
+	var notes []byte
+	if inLoneThread(func() { notes, _ = os.ReadFile(from(shot, "/../notes")) }); string(notes) == "sq1" {
+		t.Error("the former parent's notes were read")
+	}
+	wantErrno(t, syscall.Stat(from(shot, "/notes"), new(syscall.Stat_t)), syscall.ENOENT)
+	check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
+	wantFile(t, d.b+"/sq1/notes", "sq1")
+}

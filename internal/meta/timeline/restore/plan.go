@@ -39,6 +39,8 @@ type plan struct {
 	copies  map[uint64]uint64 // By original.
 	counts  map[realm.Shard]uint64
 	reached map[reach]bool
+	// displaced has, by path, the files that lose their names. It is nil for a clone, and below level 3.
+	displaced map[string]uint64
 
 	edits   [phases][]shardEdit
 	moves   []move
@@ -100,7 +102,11 @@ func (p *plan) copy(ctx context.Context, e compare.Edge) error {
 			return err
 		}
 	}
-	if err := p.out.edit(ctx, shard, &pb.Edit{What: &pb.Edit_Copy_{Copy: &pb.Edit_Copy{From: e.Ino, To: ino}}}); err != nil {
+	edit := &pb.Edit_Copy{From: e.Ino, To: ino}
+	if other := p.displaced[e.Path]; realm.Ino(other).Shard() == shard && !e.IsDir() {
+		edit.Displaces = other
+	}
+	if err := p.out.edit(ctx, shard, &pb.Edit{What: &pb.Edit_Copy_{Copy: edit}}); err != nil {
 		return err
 	}
 	return p.relink(ctx, e, ino, 0)

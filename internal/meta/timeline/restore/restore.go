@@ -38,6 +38,8 @@ type Timeline interface {
 	// TakeUndo takes a rollback's undo snapshot, unless it has been taken, and returns it.
 	TakeUndo(ctx context.Context, restore uint64) (*pb.Snapshot, error)
 	Position() uint64
+	// KeepsLocks reports whether the format's level lets a copy share a file's locks.
+	KeepsLocks() bool
 	// Shards returns those that may hold something below a directory.
 	Shards(dir uint64) []uint32
 	HasSnapshots(dir uint64) bool
@@ -202,6 +204,9 @@ func (p *plan) rollBack(ctx context.Context) error {
 		plan: p, Comparison: difference, spared: spared, present: map[uint64]bool{}, leaving: map[uint64]uint64{},
 		links: map[uint64]int{}, linked: map[uint64]bool{},
 	}
+	if p.out.timeline.KeepsLocks() {
+		p.displaced = map[string]uint64{}
+	}
 	return r.run(ctx)
 }
 
@@ -291,7 +296,9 @@ func (r *rollback) takeAway(ctx context.Context, e compare.Edge) error {
 	r.names.Add(1)
 	r.later(clearing, e.Dir, r.name(r.placed(e), 0))
 	if !e.IsDir() {
-		r.present[e.Ino] = true
+		if r.present[e.Ino] = true; r.displaced != nil {
+			r.displaced[e.Path] = e.Ino
+		}
 		r.unlink(e)
 		return r.noteLink(ctx, e, -1)
 	}

@@ -1,0 +1,121 @@
+package caller
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+)
+
+// maxStrangers bounds the processes that a Family remembers not to have the file open, each of which takes a descriptor.
+const maxStrangers = 128
+
+// Family is the processes that had a file open at some moment, and their descendants. An orphan has no ancestor to show
+// that. It is known by a descriptor of the file, or by being left in a member's session. A Family is not safe for concurrent use.
+type Family struct {
+	procfs, self  string
+	device, inode uint64
+
+	// These go by the processes' ids. An open directory of procfs never comes to mean a later process, and the collector closes it.
+	members, strangers map[uint32]*os.Root
+	elders             map[uint32]*os.Root // The first members' ancestors, which may be orphans in their sessions too.
+	sessions           []uint32
+}
+
+// FamilyOf sends no file system a request, and neither do a Family's methods.
+func FamilyOf(procfs Host, device, inode uint64) *Family {
+	f := &Family{procfs: string(procfs), device: device, inode: inode}
+	f.members, f.strangers, f.elders = map[uint32]*os.Root{}, map[uint32]*os.Root{}, map[uint32]*os.Root{}
+	f.self, _ = os.Readlink(f.procfs + "/self")
+	dirs, _ := filepath.Glob(f.procfs + "/[0-9]*") // Without any, the family is empty.
+	for _, dir := range dirs {
+		if !f.isOpenIn(Thread(dir)) {
+			continue
+		}
+		if line := f.lineOf(Thread(dir)); len(line) > 0 {
+			f.note(f.members, line[0].id)
+			f.sessions = append(f.sessions, line[0].session)
+			for _, ancestor := range line[1:] {
+				f.note(f.elders, ancestor.id)
+			}
+		}
+	}
+	return f
+}
+
+// Has reports whether a thread's process is in the family.
+func (f *Family) Has(thread Thread) bool {
+	line := f.lineOf(thread)
+	if len(line) == 0 || strconv.Itoa(int(line[0].id)) == f.self {
+		return false
+	}
+	var parent process
+	for _, p := range slices.Backward(line) {
+		wasAdopted := parent.id != 0 && p.session != 0 && p.session != p.id && p.session != parent.session
+		if wasAdopted && slices.Contains(f.sessions, p.session) && !exists(f.elders[p.id]) || f.isMember(p) {
+			return true
+		}
+		parent = p
+	}
+	return false
+}
+
+// isMember looks at a process's descriptors only once, which precedes any open of its own. So what it finds
+// is inherited, and from the family unless the parent, which is a stranger, has the file open.
+func (f *Family) isMember(p process) bool {
+	if isMember := exists(f.members[p.id]); isMember || exists(f.strangers[p.id]) {
+		return isMember
+	} else if f.isOpenIn(f.dirOf(p.id)) && !f.isOpenIn(f.dirOf(p.parent)) {
+		maps.DeleteFunc(f.members, func(_ uint32, dir *os.Root) bool { return !exists(dir) })
+		f.note(f.members, p.id)
+		return true
+	}
+	if len(f.strangers) >= maxStrangers {
+		maps.DeleteFunc(f.strangers, func(other uint32, dir *os.Root) bool { return !f.isOpenIn(f.dirOf(other)) && dir.Close() == nil })
+	}
+	f.note(f.strangers, p.id)
+	return false
+}
+
+type process struct{ id, parent, session uint32 }
+
+// lineOf returns a thread's process, and then those of its ancestors that procfs shows. It waits for no lock of theirs.
+func (f *Family) lineOf(thread Thread) (line []process) {
+	for next, searches := thread, 1; ; {
+		status := next.read("status")
+		id, parent, session := numbers(status, "Tgid:"), numbers(status, "PPid:"), append(numbers(status, "NSsid:"), 0)
+		if len(id) == 0 || len(parent) == 0 {
+			if searches == maxSearches {
+				return line
+			}
+			next, line, searches = thread, nil, searches+1
+			continue
+		}
+		if line = append(line, process{id[0], parent[0], session[0]}); parent[0] == 0 {
+			return line
+		}
+		next = f.dirOf(parent[0])
+	}
+}
+
+func (f *Family) dirOf(id uint32) Thread { return Thread(f.procfs + "/" + strconv.Itoa(int(id))) }
+
+func (f *Family) isOpenIn(dir Thread) bool {
+	links, _ := filepath.Glob(string(dir) + "/fd/*") // The process may have gone.
+	return filepath.Base(string(dir)) != f.self && slices.ContainsFunc(links, func(link string) bool { return leadsTo(link, f.device, f.inode) })
+}
+
+func (f *Family) note(set map[uint32]*os.Root, id uint32) {
+	if dir, err := os.OpenRoot(string(f.dirOf(id))); err == nil {
+		set[id] = dir
+	}
+}
+
+func exists(dir *os.Root) bool {
+	if dir == nil {
+		return false
+	}
+	_, err := dir.Lstat("status")
+	return err == nil
+}

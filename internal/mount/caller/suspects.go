@@ -1,0 +1,119 @@
+package caller
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Seen returns a thread that IsVisible.
+func Seen(thread uint32) Thread { return Thread(pathOf(thread, "")) }
+
+// Hidden describes a request that is waiting for its answer, and whose caller is hidden.
+type Hidden struct {
+	UID, GID uint32
+	Locks    bool // It takes or ends a lock.
+}
+
+// suspect is a thread that may have sent it.
+type suspect struct {
+	thread Thread
+	call   string // As procfs showed it while the thread slept in FUSE, or "".
+	used   time.Duration
+}
+
+// Ask answers a question about a hidden caller, if all the threads that could be it agree. The caller stays in its
+// call, so any that moves on is ruled out. The limit is for that. Like FlushWaiters, this is slow.
+func (h Host) Ask(who Hidden, limit time.Duration, question func(Thread) bool) (answer, known bool) {
+	if !h.ShowsAll() {
+		return false, false
+	}
+	var sides [2][]suspect // Those that say no, and yes.
+	for _, t := range h.possibleCallers() {
+		if !t.actsAs(who) {
+			continue
+		}
+		side := &sides[0]
+		if question(t) {
+			side = &sides[1]
+		}
+		used, _ := t.schedule()
+		*side = append(*side, suspect{thread: t, used: used})
+	}
+	for deadline := time.Now().Add(limit); ; time.Sleep(time.Millisecond) {
+		no, yes := narrow(sides[0], who), narrow(sides[1], who)
+		sides = [2][]suspect{no, yes}
+		all := slices.Concat(no, yes)
+		if (len(no) == 0 || len(yes) == 0) && slices.ContainsFunc(all, func(s suspect) bool { return s.call != "" }) {
+			return len(yes) > 0, true
+		} else if len(all) == 0 || time.Now().After(deadline) {
+			return false, false
+		}
+	}
+}
+
+func narrow(suspects []suspect, who Hidden) []suspect {
+	var looks sync.WaitGroup
+	for i := range suspects {
+		looks.Go(func() {
+			if suspects[i].isCleared(who) {
+				suspects[i].thread = ""
+			}
+		})
+	}
+	looks.Wait()
+	return slices.DeleteFunc(suspects, func(s suspect) bool { return s.thread == "" })
+}
+
+func (s *suspect) isCleared(who Hidden) bool {
+	if used, _ := s.thread.schedule(); used-s.used > surelyBusy || s.thread.sleepsElsewhere() || strings.Contains(s.thread.read("status"), "\nState:\tZ") {
+		return true
+	} else if !isFUSE(s.thread.read("wchan")) {
+		return false
+	}
+	text := s.thread.systemCall()
+	if text == "" || text == running {
+		return false
+	} else if s.call == "" {
+		s.call = text
+	}
+	number := ParseSystemCall(text).Number
+	return text != s.call || !who.Locks && (number == unix.SYS_FLOCK || number == unix.SYS_FCNTL)
+}
+
+// actsAs compares the ids for file systems, which come last in their lines.
+func (t Thread) actsAs(who Hidden) bool {
+	status := t.read("status")
+	uids, gids := numbers(status, "Uid:"), numbers(status, "Gid:")
+	return len(uids) > 0 && len(gids) > 0 && uids[len(uids)-1] == who.UID && gids[len(gids)-1] == who.GID
+}
+
+// numbers returns those in the line that begins with a label.
+func numbers(text, label string) (all []uint32) {
+	_, rest, _ := strings.Cut(text, "\n"+label)
+	line, _, _ := strings.Cut(rest, "\n")
+	for word := range strings.FieldsSeq(line) {
+		number, _ := strconv.ParseUint(word, 10, 32) // The kernel has written it.
+		all = append(all, uint32(number))
+	}
+	return all
+}
+
+// IsIn reports whether a group is among the thread's supplementary ones.
+func (t Thread) IsIn(group uint32) bool {
+	return slices.Contains(numbers(t.read("status"), "Groups:"), group)
+}
+
+// Call returns the thread's system call. It gives one that is running a moment to fall asleep.
+func (t Thread) Call() SystemCall {
+	text := t.systemCall()
+	for try := 0; text == running && try < 10; try++ {
+		time.Sleep(time.Millisecond)
+		text = t.systemCall()
+	}
+	return ParseSystemCall(text)
+}
