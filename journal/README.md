@@ -77,6 +77,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 
 - [Letting the kernel cache names, and still opening the right file](kernel-caches.md)
 - [The kernel caches no live name](no-names-in-the-kernel.md)
+- [Asking about a hidden caller](asking-about-hidden-callers.md)
 - [What the kernel may hold of a file that changes](page-cache.md)
 - [Mappings, the page cache and whole writes](mappings.md)
 - [A mapper is a writer that its shard knows of](mapped-writers.md)

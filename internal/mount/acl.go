@@ -116,7 +116,7 @@ func (r *request) mayJudgeByOldMask(mode uint32) (may bool) {
 	if !may {
 		return false
 	} else if !caller.IsVisible(r.caller.Pid) {
-		reads, _ := r.ask(func(t caller.Thread) bool { return t.Call().ReadsXattr() })
+		reads, _ := r.ask(briefly, func(t caller.Thread) bool { return t.Call().ReadsXattr() })
 		return !reads
 	}
 	var watch caller.Watch

@@ -52,7 +52,7 @@ func (r *request) letIntoRemoved(err error, hasClimbed bool) error {
 	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.
 		return r.letInAstray()
 	case !caller.IsVisible(r.caller.Pid):
-		if leaves, _ := r.ask(func(t caller.Thread) bool { c := t.Call(); return c.ChangesByPath() || c.OpensFile() }); leaves {
+		if leaves, _ := r.ask(briefly, func(t caller.Thread) bool { c := t.Call(); return c.ChangesByPath() || c.OpensFile() }); leaves {
 			return errRemovedDir
 		}
 		return nil

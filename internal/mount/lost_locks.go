@@ -33,7 +33,7 @@ func (r *request) mayActUnderLostLock() bool {
 		return false
 	}
 	families := r.familiesOf(lost)
-	acts, known := r.ask(func(t caller.Thread) bool {
+	acts, known := r.ask(patiently, func(t caller.Thread) bool {
 		r.formerHolders.mu.Lock()
 		defer r.formerHolders.mu.Unlock()
 		return slices.ContainsFunc(families, func(f *caller.Family) bool { return f.Has(t) })

@@ -24,7 +24,7 @@ func (r *request) dropPrivileges() {
 // groupFor returns a setgid file's group if the caller is seen to be a member, and otherwise the one that FUSE names.
 func (r *request) groupFor(mode, group uint32) uint32 {
 	if mode&(syscall.S_ISGID|syscall.S_IXGRP) == syscall.S_ISGID && mode&syscall.S_IFMT == syscall.S_IFREG && group != r.caller.Gid {
-		if isMember, _ := r.ask(func(t caller.Thread) bool { return t.IsIn(group) }); isMember {
+		if isMember, _ := r.ask(patiently, func(t caller.Thread) bool { return t.IsIn(group) }); isMember {
 			return group
 		}
 	}

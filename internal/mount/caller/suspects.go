@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// asleepLimit is how long a caller may lack the processor that it needs to fall asleep.
+const asleepLimit = 2 * time.Second
+
 // Seen returns a thread that IsVisible.
 func Seen(thread uint32) Thread { return Thread(pathOf(thread, "")) }
 
@@ -24,6 +27,7 @@ type suspect struct {
 	thread Thread
 	call   string // As procfs showed it while the thread slept in FUSE, or "".
 	used   time.Duration
+	answer bool
 }
 
 // Ask answers a question about a hidden caller, if all the threads that could be it agree. The caller stays in its
@@ -32,36 +36,34 @@ func (h Host) Ask(who Hidden, limit time.Duration, question func(Thread) bool) (
 	if !h.ShowsAll() {
 		return false, false
 	}
-	var sides [2][]suspect // Those that say no, and yes.
+	var all []suspect
 	for _, t := range h.possibleCallers() {
-		if !t.actsAs(who) {
-			continue
+		if used, _ := t.schedule(); t.actsAs(who) {
+			all = append(all, suspect{thread: t, used: used, answer: question(t)})
 		}
-		side := &sides[0]
-		if question(t) {
-			side = &sides[1]
-		}
-		used, _ := t.schedule()
-		*side = append(*side, suspect{thread: t, used: used})
 	}
-	for deadline := time.Now().Add(limit); ; time.Sleep(time.Millisecond) {
-		no, yes := narrow(sides[0], who), narrow(sides[1], who)
-		sides = [2][]suspect{no, yes}
-		all := slices.Concat(no, yes)
-		if (len(no) == 0 || len(yes) == 0) && slices.ContainsFunc(all, func(s suspect) bool { return s.call != "" }) {
-			return len(yes) > 0, true
-		} else if len(all) == 0 || time.Now().After(deadline) {
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		if all = narrow(all, who, question); len(all) == 0 {
+			return false, false
+		}
+		agree := !slices.ContainsFunc(all, func(s suspect) bool { return s.answer != all[0].answer })
+		if agree && slices.ContainsFunc(all, func(s suspect) bool { return s.call != "" }) {
+			return all[0].answer, true
+		} else if waited := time.Since(began); waited > limit && (!agree || waited > asleepLimit) {
 			return false, false
 		}
 	}
 }
 
-func narrow(suspects []suspect, who Hidden) []suspect {
+// narrow asks again about each thread that has fallen asleep.
+func narrow(suspects []suspect, who Hidden, question func(Thread) bool) []suspect {
 	var looks sync.WaitGroup
-	for i := range suspects {
+	for i, before := range suspects {
 		looks.Go(func() {
-			if suspects[i].isCleared(who) {
-				suspects[i].thread = ""
+			if s := &suspects[i]; s.isCleared(who) {
+				s.thread = ""
+			} else if s.call != before.call {
+				s.answer = question(s.thread)
 			}
 		})
 	}
@@ -108,12 +110,5 @@ func (t Thread) IsIn(group uint32) bool {
 	return slices.Contains(numbers(t.read("status"), "Groups:"), group)
 }
 
-// Call returns the thread's system call. It gives one that is running a moment to fall asleep.
-func (t Thread) Call() SystemCall {
-	text := t.systemCall()
-	for try := 0; text == running && try < 10; try++ {
-		time.Sleep(time.Millisecond)
-		text = t.systemCall()
-	}
-	return ParseSystemCall(text)
-}
+// Call returns the system call in which the thread sleeps.
+func (t Thread) Call() SystemCall { return ParseSystemCall(t.systemCall()) }
