@@ -60,7 +60,7 @@ func (r *request) letIntoRemoved(err error, hasClimbed bool) error {
 	switch call := r.systemCall(); {
 	case call.ChangesByPath(), call.OpensPath():
 		return errRemovedDir
-	case call == caller.Unknown, call.OpensForTreeWalk():
+	case call == caller.Unknown, call.OpensDirectory(): // That is how find, du and rm climb, and they check where they arrive.
 	case hasClimbed:
 		return errWalkAgain
 	case !call.StatsDescriptor():

@@ -136,11 +136,10 @@ func (c SystemCall) OpensFile() bool {
 	return isOpen && flags&unix.O_DIRECTORY == 0
 }
 
-// OpensForTreeWalk reports whether the call opens a directory as find, du and rm do. They climb by "..", and check where they arrive.
-func (c SystemCall) OpensForTreeWalk() bool {
-	const wanted = unix.O_DIRECTORY | unix.O_NOFOLLOW
+// OpensDirectory reports whether the call is an open that does.
+func (c SystemCall) OpensDirectory() bool {
 	flags, isOpen := c.openFlags()
-	return isOpen && flags&wanted == wanted
+	return isOpen && flags&unix.O_DIRECTORY != 0
 }
 
 // StatsDescriptor reports whether the call is fstat, in any of its forms.
