@@ -149,10 +149,11 @@ func (r *request) noteFinder(at place, n *node) {
 // attribute gives the request's context its origin. The handle is that of a file, or else 0.
 func (r *request) attribute(handle uint64) {
 	_ = r.checkPlace() // The client refuses the change if that fails.
-	if r.origin = r.findOrigin(handle); r.actsUnderLostLock() {
-		r.origin = barred(r.origin)
+	origin := r.findOrigin(handle)
+	if r.origin = origin; r.mayActUnderLostLock() {
+		origin = barred(origin)
 	}
-	r.ctx = client.WithOrigin(r.ctx, r.origin)
+	r.ctx = client.WithOrigin(r.ctx, origin)
 }
 
 func (r *request) findOrigin(handle uint64) *client.Origin {
@@ -196,9 +197,9 @@ func (r *request) mayBeSecondWalk(file client.Node) bool {
 	return r.reopens.has(r.caller.Pid) || r.renewals.has(file)
 }
 
-// needsOwnNode keeps a failed task from sharing a file's node with others, whose changes would be taken for its own.
+// needsOwnNode keeps a failed task or a hidden receiver from sharing a file's node with others, whose changes would be taken for its own.
 func (r *request) needsOwnNode(at place, file client.Node) bool {
-	if t := at.Dir.task.Load(); t != nil && t.origin.HasFailed() {
+	if t := at.Dir.task.Load(); t != nil && t.origin.HasFailed() || r.receivers.own(at.Dir) {
 		return true
 	} else if caller.IsVisible(r.caller.Pid) {
 		return false
