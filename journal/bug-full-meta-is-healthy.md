@@ -13,3 +13,5 @@
 **Test** `TestAMetaWhoseDiskIsNearlyFullIsNotHealthy` in `internal/lab/sim`.
 
 **Cost** One `statfs` for each request of a meta's status.
+
+**Its tester** nearly filled a real meta's disk, and restarted the cluster, and found nothing.

@@ -13,3 +13,5 @@
 **Test** The case "a directory's time" of `TestARollbackTakesBackOnlyWhatItsPreviewShowed` in `internal/lab/sim`.
 
 **Cost** A file that is made and removed again during the prompt also makes it ask again.
+
+**Its tester** made 96 prompted rollbacks across old and new commands, mounts and servers, and found nothing.

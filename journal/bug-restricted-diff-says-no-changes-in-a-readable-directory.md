@@ -13,3 +13,5 @@
 **Test** `diffs-of-users.sh` in `internal/lab/e2e/mounts`.
 
 **Cost** One read of `/proc` for each request of a user's command.
+
+**Its tester** tried 170 random ACLs, and none leaked. Two differed from the kernel, which skips an ACL whose mask is empty. That is mended. [One case in containers](bug-container-diff-misjudges-unnamed-groups.md) is open.

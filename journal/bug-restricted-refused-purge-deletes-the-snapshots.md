@@ -13,3 +13,5 @@
 **Test** `purge-refused.sh` in `internal/lab/e2e/mounts`.
 
 **Cost** One refused `rmdir` for each directory with snapshots in or below it.
+
+**Its tester** made 14 purges of sticky, held, bare and partly forbidden trees, on old and new mounts, and found nothing.

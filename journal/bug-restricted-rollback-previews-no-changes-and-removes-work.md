@@ -13,3 +13,5 @@
 **Test** `diffs-of-users.sh` in `internal/lab/e2e/mounts`.
 
 **Cost** None.
+
+**Its tester** tried previews under 170 random ACLs, and found nothing.

@@ -13,3 +13,5 @@
 **Test** `TestAnUnnamedFileNeedsRoomInAQuotaOnlyForItsLink` in `client`.
 
 **Cost** None.
+
+**Its tester** tried limits on bytes and on files, from two mounts, and found nothing.

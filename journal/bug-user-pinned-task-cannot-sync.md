@@ -15,3 +15,5 @@
 **Test** `TestMounts/pin-present`, which also demands that nested trees are refused.
 
 **Cost** None.
+
+A mount of ced2b657 keeps its gates, so the changelog asks for a `remount` before the new `sync`.

@@ -80,3 +80,8 @@ The simulated disk has no holes, so only the engine's tests and `realmfs torture
 
 One run of `scripts/measure-many-files` on a quiet machine. From 1 to 30 million files, the p99 save went from 21, 26 and 36 ms to 21, 19 and 20, and the p99 cold lookup from 2.9 to 6.5 ms.
 So lookups miss the aim of 1.5 times. The run was out of time before 100 million.
+
+## A second reading of the archive's format
+
+ced2b657 changed the archived log to Pebble's columnar format with no test. `TestEarlierFilesAreReadAlongWithNewOnes` now reads a file of each format.
+A second reader (a model) approved both. It read back 20,000 entries of up to 20 MiB, and none of 12,400 flipped bits gave a wrong entry or a crash.

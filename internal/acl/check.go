@@ -61,6 +61,9 @@ func (f File) SafeMode() uint32 {
 
 // AllowsKnown is Allows for a user who is in no group but the given ones.
 func (f File) AllowsKnown(uid uint32, groups []uint32, want uint32) bool {
+	if f.Mode&0o070 == 0 { // Linux then goes by the mode alone.
+		f.List = ""
+	}
 	list := cmp.Or(f.List, OfMode(f.Mode))
 	isHers := func(e Entry) bool {
 		return e.Tag == User && e.ID == uid || e.Tag == OwningGroup && slices.Contains(groups, f.GID) || e.Tag == Group && slices.Contains(groups, e.ID)

@@ -20,3 +20,8 @@ is 'No changes.' as 1001:4000 unshare --user --map-root-user "$T/realmfs" snapsh
 is 'No changes.' as 1001 "$T/realmfs" snapshot diff "$B/shot" s
 preview=$(echo n | as 1001 "$T/realmfs" snapshot rollback "$B/shot" s 2>&1 || true)
 [[ $preview == *' wip/'$'\n'* && $preview != *closed* && $preview != *'No changes'* ]]
+
+# Linux skips an ACL whose mask is empty.
+setfacl -m u:1001:rx "$A/acl/plates"
+chmod 705 "$A/acl/plates"
+[[ $(as 1001 "$T/realmfs" snapshot diff "$B/acl" s) == *plates/new* ]]
