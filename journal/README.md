@@ -443,7 +443,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
-| [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Open |
+| [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Partly fixed |
 | [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md) | Open |
 | [`realmfs pin` exits with 0 though a rollback has discarded its redirected output](bug-task-exits-0-after-rollback-drops-its-output.md) | Fixed |
 | [A directory named through a link shows an outer snapshot's old files](bug-task-link-in-snapshot-hides-inner-directory.md) | Fixed |
@@ -754,6 +754,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Fixed |
+| [On a mount that waited for its servers, the second program to look up a name could not be killed](bug-second-lookup-cannot-be-killed.md) | Fixed |
 | [Remounts in a row kept a new owner from the kernel](bug-remounts-put-off-a-new-owner.md) | Fixed |
 | [After a fence, `linkat` of an `O_TMPFILE` gave ENOENT](bug-link-after-a-fence-says-missing.md) | Fixed |
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Fixed |

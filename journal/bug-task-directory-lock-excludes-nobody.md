@@ -1,6 +1,6 @@
 # Two pinned tasks on one mount both get a directory's exclusive lock
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -16,7 +16,13 @@ Two tasks on one node each add 1 to a counter three times, under `flock DIR`. Wi
 
 **Cause** The kernel keeps a FUSE directory's locks by itself, on its inode. Every live directory is bound from a view of its own task (internal/pin/layout.go:194), so each task has other nodes for all directories, and so other inodes. By the code, a task and a program outside it miss each other too.
 
-**Proposed fix** FUSE sends no request for these locks, so only sharing the nodes mends it, at least where the mount can tell tasks by their processes. Otherwise docs/pin.md, docs/semantics.md and the known issues should say that a directory's lock holds only within one task. Not tried.
+**Fix** FUSE sends no request for these locks, so only shared nodes mend it. `realmfs pin` now covers a live view with the real directory (`internal/mount/covered_views.go`).
+The mount knows the task by its processes, also to check that the path still leads there. It knows those that outlive a killed `realmfs pin` by their tables of mounts.
+
+**What is left** Two cases still need nodes of their own. A mount in a container knows a task by nothing else. And a live directory with a pinned one, another mount or a named link inside it
+must keep those names fixed, since the kernel drops a bind whose name has changed. A directory's node has one parent, so all below it is the task's too.
+
+**Cost** As without `pin`, tasks in one directory wait for each other's changes there, and `getcwd` can fail once the directory has been moved away and back.
 
 **What failed** We had `realmfs pin` take these locks in the task's place, on the inodes that everybody else has, through a seccomp listener. That excluded rightly, also across a remount.
 An independent tester of the fix (a model) then found that it did more harm, so it was left out:
@@ -25,4 +31,4 @@ An independent tester of the fix (a model) then found that it did more harm, so 
 - A threaded program that waited for such a lock got EINTR in spite of `SA_RESTART`.
 - A removed directory's lock had two holders. A nested pin, and a program whose main thread had ended, got ENOLCK.
 
-**Test** `TestReproducers/task-directory-lock-excludes-nobody`, which is expected to fail.
+**Test** `TestADirectorysLockHoldsBetweenTasks`. `TestReproducers/task-directory-lock-excludes-nobody` now has the pinned directory inside the live one, and is expected to fail.

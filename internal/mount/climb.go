@@ -47,6 +47,8 @@ var errRemovedDir = errors.New("a change leads through a directory that another 
 // moved it first, and nobody remembers where. So ".." might lead to the wrong file, and is refused. A change could succeed in no other way.
 func (r *request) letIntoRemoved(err error, hasClimbed bool) error {
 	switch {
+	case len(r.coveredViewsHere()) > 0 && !r.systemCall().StatsDescriptor() && !r.checkPlace().Ok():
+		return errWalkAgain
 	case r.table.Parent(r.node) == nil: // This mount has removed it.
 		return nil
 	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.

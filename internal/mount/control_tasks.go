@@ -112,7 +112,7 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 			return "", err
 		}
 	}
-	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
+	err := r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		if err := t.charge(1); err != nil {
 			return err
 		}
@@ -120,6 +120,9 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		pinned, found := t.sources[backing.Pinned]
 		switch top.isBacked = backing.Live || found; {
 		case backing.Live:
+			if t.leader != nil {
+				name += control.Coverable
+			}
 			top.way, t.sources[name] = t.markPinned(way), offer{source{live, top}, gates}
 		case found:
 			if pinned.view != nil {
@@ -129,8 +132,10 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		default:
 			t.sources[name] = offer{source{top.attr, top}, gates}
 		}
+		r.tasks.covered.add(t)
 		return nil
 	})
+	return name, err
 }
 
 func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry) error {

@@ -15,7 +15,8 @@ import (
 // and looks up a name before it does anything to it, so it can send only these.
 type lobby struct {
 	*fileSystem
-	open chan struct{} // Closed once the client is set.
+	open       chan struct{}         // Closed once the client is set.
+	walksAgain expectedCalls[uint32] // The threads whose lookups it has sent back.
 }
 
 func (l *lobby) admit(connection Connection) {
@@ -61,7 +62,7 @@ func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status 
 // GetAttr shows root a stand-in, since mount, umount and a boot all stat mount points.
 // Others wait: the kernel would judge their rights by it. It is never cached.
 func (l *lobby) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if in.Uid == 0 && !l.isOpen() {
+	if in.Uid == 0 && !l.isOpen() && !l.walksAgain.has(in.Pid) {
 		out.Attr = kernelAttr(client.Attr{Node: client.Root, Mode: syscall.S_IFDIR | 0o700, Links: 1})
 		return fuse.OK
 	}
@@ -79,6 +80,11 @@ func (l *lobby) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.S
 func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if name == l.self.name { // It needs no client, and must not keep the top locked.
 		return l.fileSystem.Lookup(interrupt, in, name, out)
+	}
+	// A second lookup of the name would wait for this one in the kernel, where no kill ends that. So this caller must wait in GetAttr.
+	if !l.isOpen() && in.Pid != 0 && !l.walksAgain.has(in.Pid) {
+		l.walksAgain.add(in.Pid)
+		return fuse.Status(syscall.ESTALE)
 	}
 	return l.after(in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
 }

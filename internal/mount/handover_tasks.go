@@ -109,7 +109,11 @@ func (r restorer) restoreTasks() {
 		}
 	}
 	for i, saved := range r.state.Tasks {
-		r.restoreTask(r.taskByNumber[i+1], saved)
+		t := r.taskByNumber[i+1]
+		r.restoreTask(t, saved)
+		if r.tasks.covered.add(t); saved.Leader == 0 {
+			r.tasks.covered.release(t)
+		}
 	}
 	for handle, number := range r.state.TaskByHandle {
 		t := r.taskByNumber[number]

@@ -182,7 +182,7 @@ func newLobby(ctx context.Context, dir string, config Config) *lobby {
 	}
 	f.table = inodes.NewTable(f.newNode)
 	f.self = f.newSelf()
-	return &lobby{f, make(chan struct{})}
+	return &lobby{fileSystem: f, open: make(chan struct{})}
 }
 
 func (l *lobby) mount(config Config, owner *sync.WaitGroup) (err error) {

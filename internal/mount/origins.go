@@ -10,11 +10,12 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
-// The client must know to which task a change belongs (client.Task). The mount has two ways to tell:
+// The client must know to which task a change belongs (client.Task). The mount has three ways to tell:
 //
 //   - A task's processes descend from its 'realmfs pin', which adopts their orphans.
 //   - A task's live directories are bound from its views (views.go), so the nodes of all directories below are its
 //     own. That also shows hidden callers, and processes that have outlived their 'realmfs pin'.
+//   - If a view is covered, a process's table of mounts shows the latter (covered_views.go).
 //
 // The node of a file is shared, since all its mappings need the same pages. So a hidden caller's
 // request about a file may come from any task that has looked the file up.
@@ -42,7 +43,7 @@ func (a *ancestry) add(t *task) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.leaders == nil {
-		a.leaders, a.recent = map[uint32]*task{}, map[uint32]*task{}
+		a.leaders = map[uint32]*task{}
 	}
 	a.leaders[t.leader.ID] = t
 	a.count.Store(int32(len(a.leaders)))
@@ -58,17 +59,23 @@ func (a *ancestry) remove(t *task) {
 	a.count.Store(int32(len(a.leaders)))
 }
 
-// taskOf returns the innermost task of a visible thread, or nil. It reports false if it cannot tell.
-func (a *ancestry) taskOf(thread uint32, beforeWaiting func()) (t *task, known bool) {
-	if t, known = a.remembered(thread); known {
+// callersTask returns the innermost task of a visible caller, or nil. It reports false if it cannot tell.
+func (r *request) callersTask() (t *task, known bool) {
+	a, thread := &r.tasks.ancestry, r.caller.Pid
+	if a.count.Load() == 0 && r.tasks.covered.count.Load() == 0 {
+		return nil, true
+	} else if t, known = a.remembered(thread); known {
 		return t, true
 	}
 	// Whoever reads about a process as it exits may be left to unmap its memory, and so wait for this mount.
-	beforeWaiting()
+	r.kernel.Relieve()
 	known = caller.SearchAncestors(thread, func(process uint32) bool {
 		t = a.ledBy(process)
 		return t != nil
 	})
+	if t == nil {
+		t = r.tasks.covered.taskOf(thread, r.tasks.gatePrefix, r.table)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if known {
@@ -78,14 +85,10 @@ func (a *ancestry) taskOf(thread uint32, beforeWaiting func()) (t *task, known b
 }
 
 func (a *ancestry) remembered(thread uint32) (t *task, known bool) {
-	if a.count.Load() == 0 {
-		return nil, true
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if time.Since(a.since) > ancestryLife {
-		clear(a.recent)
-		a.since = time.Now()
+		a.recent, a.since = map[uint32]*task{}, time.Now()
 	}
 	t, known = a.recent[thread]
 	return t, known
@@ -168,7 +171,7 @@ func (r *request) findOrigin(handle uint64) *client.Origin {
 		return r.node.finders.origin()
 	}
 	origin := outsider
-	byProcess, known := r.tasks.ancestry.taskOf(r.caller.Pid, r.kernel.Relieve)
+	byProcess, known := r.callersTask()
 	if byProcess != nil {
 		origin = &byProcess.origin
 	} else if !known {

@@ -29,6 +29,7 @@ type tasks struct {
 	secret     string // It keeps the names of shared sources from being guessed.
 
 	ancestry ancestry
+	covered  coveredViews
 
 	mu       sync.Mutex // It also guards every task and every view.
 	byHandle map[uint64]*task
@@ -227,7 +228,7 @@ func (f *fileSystem) releaseTask(handle uint64) {
 	if t == nil {
 		return
 	}
-	if t.leader != nil {
+	if f.tasks.covered.release(t); t.leader != nil {
 		f.tasks.ancestry.remove(t)
 		t.leader.Close()
 	}

@@ -52,13 +52,23 @@ func (t *task) markPinned(way []wayStep) []wayStep {
 	return way
 }
 
-// checkPlace precedes a use of the request's node. It passes all but the live directories of views.
+// checkPlace precedes a use of the request's node. It passes all but the live directories of views, and those that cover them.
 func (r *request) checkPlace() fuse.Status {
-	v := r.node.view
-	if v == nil || r.node.ID.ReadOnly() {
+	if r.node.ID.ReadOnly() || !r.node.ID.IsDir() {
 		return fuse.OK
+	} else if v := r.node.view; v != nil {
+		return r.checkWay(v, r.wayAlong(v.path))
 	}
-	for _, step := range r.wayAlong(v.path) {
+	for _, v := range r.coveredViewsHere() {
+		if status := r.checkWay(v, v.way); !status.Ok() {
+			return status
+		}
+	}
+	return fuse.OK
+}
+
+func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
+	for _, step := range way {
 		attr, err := r.client.Lookup(r.ctx, step.At)
 		if err != nil && !isGone(err) {
 			return r.status(err)

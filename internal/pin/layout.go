@@ -183,6 +183,9 @@ func (l *layout) show(m *mount, it *item) error {
 	}
 	bind.Source = m.task.Path(m.point, source)
 	l.binds, l.madeUp = append(l.binds, bind), append(l.madeUp, bind)
+	if len(it.inner) == 0 && strings.HasSuffix(source, control.Coverable) { // So it shares the locks of directories with other programs.
+		l.binds = append(l.binds, namespace.Bind{Source: it.path, Target: it.path, Recursive: true})
+	}
 	for _, inner := range it.inner {
 		isNamed := slices.ContainsFunc(l.mounts, func(other *mount) bool { return other.point == inner.path })
 		if inner.kind == otherMount && it.kind == pinned && !isNamed {

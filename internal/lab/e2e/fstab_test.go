@@ -120,6 +120,29 @@ func TestAMountLeavesItsCallerOnlyOnceMounted(t *testing.T) {
 	})
 }
 
+func TestEachCallerOfAnEarlyMountCanBeKilled(t *testing.T) {
+	t.Parallel()
+	m := newHelperMount(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3})
+	check(t, cluster.Down())
+	_, err := m.mount(t, cluster.Address(meta0), "cache=16M")
+	check(t, err)
+	first := awaitingMount(t, 0, "stat", m.dir+"/shot")
+	defer func() { _, _ = first.Process.Kill(), first.Wait() }()
+	second := exec.Command("stat", m.dir+"/shot")
+	check(t, second.Start())
+	awaitFile := func(name, pattern string) {
+		labtest.Eventually(t, patience, func() error {
+			_, err := shell(t, `grep -E "$0" "$1"`, pattern, fmt.Sprintf("/proc/%d/%s", second.Process.Pid, name))
+			return err
+		})
+	}
+	awaitFile("wchan", "request_wait_answer|d_alloc_parallel|d_wait_lookup")
+	check(t, second.Process.Kill())
+	awaitFile("status", "^State:.Z")
+	_ = second.Wait() // It was killed.
+}
+
 func TestMountComesUpBeforeItsServers(t *testing.T) {
 	t.Parallel()
 	m := newHelperMount(t)

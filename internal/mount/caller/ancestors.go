@@ -3,6 +3,7 @@ package caller
 import (
 	"errors"
 	"os"
+	"strings"
 	"syscall"
 )
 
@@ -46,6 +47,11 @@ func Open(thread uint32) *Handle {
 // Exists reports whether the process still has its id. It sends no signal.
 func (h *Handle) Exists() bool {
 	return !errors.Is(h.process.Signal(syscall.Signal(0)), os.ErrProcessDone)
+}
+
+// IsEnding is true from before the process's children get another parent.
+func (h *Handle) IsEnding() bool {
+	return !strings.Contains(read(h.ID, "status"), "\nVmSize:") || !h.Exists()
 }
 
 // Close frees the handle's descriptor.

@@ -24,6 +24,9 @@ type Backing struct {
 	Pinned string `json:",omitzero"` // A result of Pin.
 }
 
+// Coverable ends the name of a live view over which the task may bind the real directory, since the mount knows its processes.
+const Coverable = "-coverable"
+
 // ViewEntry is a mount point or a symbolic link that is added to a view, with the directories on the way to it.
 type ViewEntry struct {
 	Path   []byte // From the view's top.

@@ -1,0 +1,28 @@
+package mounts
+
+import (
+	"os"
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+func TestADirectorysLockHoldsBetweenTasks(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needProcfs(t)
+	labtest.NeedTool(t, "flock")
+	top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0)
+	check(t, os.MkdirAll(top+"/cache/inner", 0o755))
+	first, second := startIn(t, top+"/cache"), startIn(t, top+"/cache")
+	first.do("exec 3<. 4<inner; flock 3; flock 4", "")
+	check(t, remount(t, top))
+	second.do("flock -n . true || flock -n inner true || printf refused", "refused")
+	labtest.Shell(t, top, `flock -n -E 0 cache false`)
+	first.finish(0, "")
+	second.do("flock . printf granted", "granted")
+	check(t, os.Rename(top+"/cache", top+"/old"))
+	second.do("touch inner/late || printf refused", "refused")
+	second.finish(125, "was moved")
+}
