@@ -1,6 +1,6 @@
 # On a mount that waited for its servers, the second program to look up a name could not be killed
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** An independent tester of the promises (a model).
 
@@ -8,4 +8,6 @@
 
 **Fix** Such a lookup is sent back once, and its thread then waits for the top's attributes, as other users do (`internal/mount/early.go`).
 
-**Test** `TestEachCallerOfAnEarlyMountCanBeKilled`.
+**What failed** Sending every call back: `mkdir` then failed. So a first call that makes or removes a name, or that cannot be traced, still waits in its lookup.
+
+**Test** `TestEachCallerOfAnEarlyMountCanBeKilled`. `TestReproducers/second-lookup-cannot-be-killed` is expected to fail.

@@ -82,11 +82,17 @@ func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string
 		return l.fileSystem.Lookup(interrupt, in, name, out)
 	}
 	// A second lookup of the name would wait for this one in the kernel, where no kill ends that. So this caller must wait in GetAttr.
-	if !l.isOpen() && in.Pid != 0 && !l.walksAgain.has(in.Pid) {
+	if !l.isOpen() && !l.walksAgain.has(in.Pid) && l.wouldWalkAgain(in) {
 		l.walksAgain.add(in.Pid)
 		return fuse.Status(syscall.ESTALE)
 	}
 	return l.after(in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
+}
+
+// wouldWalkAgain is false of the calls that make or remove a name. The kernel passes on their last lookup's ESTALE.
+func (l *lobby) wouldWalkAgain(in *fuse.InHeader) bool {
+	r := request{fileSystem: l.fileSystem, caller: requester{Caller: in.Caller}}
+	return !r.systemCall().MayRename()
 }
 
 func (l *lobby) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
