@@ -140,6 +140,7 @@ type Client struct {
 
 	writeBackMappings func(context.Context)       // See OnFlush.
 	dropPages         func(context.Context, Node) // See OnReclaim.
+	sources           map[*inode]uint64           // What DropSources must drop, with the tick of the latest fill.
 	rolledBack        func(Node)                  // See OnRolledBack.
 
 	writers     map[*File]bool    // The handles that are open for writing in this session.

@@ -36,8 +36,9 @@ type lease struct {
 	failure  *error    // Where the latest request for it leaves its error.
 	reclaim  reclaim
 
-	watched        *error // The failure of the request for which watchHolderLocked runs.
-	holderIsSilent bool   // So the shard has said, of the client for which the latest request waits.
+	watched        *error   // The failure of the request for which watchHolderLocked runs.
+	holderIsSilent bool     // So the shard has said, of the client for which the latest request waits.
+	holderAwaits   []uint64 // Likewise. See pb.RecallReply.
 
 	receiving []Reservation // Those with which it was asked for.
 

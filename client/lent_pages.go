@@ -129,6 +129,7 @@ func (c *Client) resumeLendingLocked(n *inode) {
 func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct{}) (err error) {
 	c, n, began := f.client, f.inode, time.Now()
 	for err == nil && n.mayBeWritten() && (n.lease.state != held || n.lease.reclaim.closed) {
+		isRing, awaitsSource := c.ringLocked(n)
 		switch l := &n.lease; {
 		case c.session.ended:
 			_, err = c.admitLocked(ctx)
@@ -136,6 +137,11 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct
 			return nil
 		case l.state == held:
 			err = f.awaitLeaseUntilLocked(ctx, began.Add(gatePatience), nil)
+		case awaitsSource:
+			c.noteSourceLocked(n)
+			return nil
+		case isRing:
+			err = f.awaitLeaseUntilLocked(ctx, time.Now().Add(sourcePause), nil)
 		case isClosed(giveWay):
 			err = ErrGaveWay
 		default:
@@ -184,7 +190,7 @@ func (f *File) mayOnlyReadLocked() bool {
 	return f.writtenBackAt == 0 && (!f.mappable || !f.client.locksToWriteLocked(f.process))
 }
 
-// watchHolderLocked keeps lease.holderIsSilent up to date, for as long as the present request for the lease lasts.
+// watchHolderLocked keeps what is known of the holder up to date, for as long as the present request for the lease lasts.
 func (c *Client) watchHolderLocked(n *inode) {
 	s := c.session
 	if n.lease.state == unleased {
@@ -196,34 +202,43 @@ func (c *Client) watchHolderLocked(n *inode) {
 	request := n.lease.failure
 	n.lease.watched = request
 	c.spawn(func() {
-		for waits := true; waits && wire.Sleep(s.ctx, askRecallEvery) == nil; {
+		asked := time.Now()
+		for waits := true; waits && wire.Sleep(s.ctx, askRingEvery) == nil; {
 			c.mu.Lock()
 			waits = n.lease.state == acquiring && n.lease.failure == request
-			c.mu.Unlock()
-			if waits {
-				c.noteHolder(s, n, request)
+			if waits && (time.Since(asked) >= askRecallEvery || len(s.keptFromOthers()) > 0) {
+				c.noteHolderLocked(s, n, request)
+				asked = time.Now()
 			}
+			c.mu.Unlock()
 		}
 	})
 }
 
-func (c *Client) noteHolder(s *session, n *inode, request *error) {
-	reply, _ := c.askRecall(s.ctx, s, n.node)
+// noteHolderLocked gives up Client.mu.
+func (c *Client) noteHolderLocked(s *session, n *inode, request *error) {
+	c.tellAwaitedLocked(s, n)
+	c.mu.Unlock()
+	reply, _ := c.askRecall(s.ctx, s, n.node, nil)
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if n.lease.failure == request && n.lease.holderIsSilent != reply.GetHolderIsSilent() {
-		n.lease.holderIsSilent = reply.GetHolderIsSilent()
+	if n.lease.failure == request {
+		n.lease.holderIsSilent, n.lease.holderAwaits = reply.GetHolderIsSilent(), reply.GetHolderAwaits()
 		n.changed.raise()
 	}
 }
 
-// askRecall waits for the shard. A cluster below level 3 cannot tell.
-func (c *Client) askRecall(ctx context.Context, s *session, file Node) (_ *pb.RecallReply, known bool) {
-	if roster.Level(c.router.Cluster()) < level.Three {
-		return nil, false
+// askRecall reports false if the shard has answered that it cannot tell.
+func (c *Client) askRecall(ctx context.Context, s *session, file Node, awaits []uint64) (_ *pb.RecallReply, known bool) {
+	request := &pb.RecallRequest{Header: c.header(file.shard(), s), Ino: file.Ino, Awaits: awaits}
+	if roster.Level(c.router.Cluster()) >= level.Three {
+		reply, err := ask(ctx, c, wire.Recall, file.shard(), request)
+		return reply, err == nil
 	}
-	reply, err := ask(ctx, c, wire.Recall, file.shard(), &pb.RecallRequest{Header: c.header(file.shard(), s), Ino: file.Ino})
-	return reply, err == nil
+	// The leader may run a release without this call, and the router would then take it for a stranger.
+	call, cancel := context.WithTimeout(ctx, wire.LongPoll)
+	defer cancel()
+	reply, err := wire.Recall.Call(call, c.router.Node, c.router.Leader(file.shard()), request)
+	return reply, err == nil || wire.Passing(err) || call.Err() != nil
 }
 
 // locksToWriteLocked reports whether a process holds an exclusive lock, on any file.
@@ -278,7 +293,7 @@ func (c *Client) hasPagesBackLocked(n *inode) bool {
 	c.spawn(func() {
 		defer cancel()
 		for began := time.Now(); wire.Sleep(ctx, reclaimLimit/4) == nil; {
-			reply, known := c.askRecall(ctx, s, n.node)
+			reply, known := c.askRecall(ctx, s, n.node, nil)
 			if time.Duration(reply.GetCountedMilliseconds())*time.Millisecond >= reclaimLimit || !known && time.Since(began) >= reclaimLimit {
 				return
 			}

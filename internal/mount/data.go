@@ -32,6 +32,7 @@ const lockedPageLimit = 250 * time.Millisecond
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.life.fills = in.ReadFlags&fuse.READ_LOCKOWNER == 0
 	if err := r.awaitUsualNode(); err != nil {
 		return nil, r.status(err)
 	}
@@ -117,6 +118,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	piece := r.pieceOf(in, data)
 	run := r.beginPiece(in, piece.Patience == 0 && len(data) < device.MaxWrite)
 	defer func() { run.endPiece(!piece.More && !piece.Part || err != nil) }()
+	defer r.client.DropSources(r.ctx)
 	end := r.node.runs.endBefore(in.Offset + uint64(in.Size))
 	defer func() { err = r.settleEnd(in, end, taken, err) }()
 	appends := r.appendCheck(in, end, !run.expectsPiece())

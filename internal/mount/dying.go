@@ -23,8 +23,10 @@ import (
 const killPoll = 500 * time.Millisecond
 
 // awaitDeath returns once the caller is dying or the context has ended.
-func awaitDeath(ctx context.Context, thread uint32) {
-	for !caller.IsDying(thread) && wire.Sleep(ctx, killPoll) == nil {
+// A read-ahead does not keep its caller from ending. If it fails, whoever needs its pages asks again.
+func awaitDeath(ctx context.Context, thread uint32, mayReadAhead bool) {
+	hasGone := func() bool { return mayReadAhead && caller.IsVisible(thread) && !caller.Exists(thread) }
+	for !caller.IsDying(thread) && !hasGone() && wire.Sleep(ctx, killPoll) == nil {
 	}
 }
 

@@ -46,7 +46,7 @@ func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status 
 		waiting, cancel := context.WithCancel(l.contextOf(in))
 		defer cancel()
 		go func() {
-			awaitDeath(waiting, in.Pid)
+			awaitDeath(waiting, in.Pid, false)
 			cancel()
 		}()
 		select {

@@ -25,6 +25,8 @@ const (
 	maxMarkers = 1000
 	// stalledAfter is how long a run and its marker must have been silent for no piece to be on its way.
 	stalledAfter = 50 * time.Millisecond
+	// surelyStalledAfter is the same for a run whose last piece has probably ended its call.
+	surelyStalledAfter = 10 * stalledAfter
 	// glanceLimit bounds a look in procfs, during which the client's lock is held.
 	glanceLimit = 20 * time.Millisecond
 )
@@ -133,4 +135,29 @@ func (c *run) startByProcfs() (start uint64, found bool) {
 		found = found && unchanged && isWrite && call.Inode == inodeNumber(c.node.ID) && c.endsWithLocked(call)
 	})
 	return call.Offset, found
+}
+
+// AwaitsSource implements writelog.Sourced. Where procfs does not show the call, a marker that cannot pass it has to tell.
+func (c *run) AwaitsSource() (awaits bool) {
+	var end uint64
+	var askProcfs bool
+	isBetweenPieces := func() bool { return c.node.runs.current == c && c.inFlight == 0 }
+	c.locked(func() {
+		m, patience := &c.marker, surelyStalledAfter
+		if c.expectsPieceLocked() {
+			patience = stalledAfter
+		}
+		awaits = isBetweenPieces() && !m.sent.IsZero() && min(time.Since(m.sent), time.Since(c.answered)) >= patience
+		end, askProcfs = c.end, isBetweenPieces() && !awaits && caller.IsVisible(c.thread) && !m.glancing
+		m.glancing = m.glancing || askProcfs
+	})
+	if !askProcfs {
+		return awaits
+	}
+	call, isWrite := within(glanceLimit, func() (caller.Write, bool) {
+		defer c.locked(func() { c.marker.glancing = false })
+		return caller.CurrentWrite(c.thread)
+	})
+	c.locked(func() { awaits = isWrite && call.Inode == inodeNumber(c.node.ID) && isBetweenPieces() && c.end == end })
+	return awaits
 }

@@ -67,6 +67,7 @@ type requestContext struct {
 	fs          *fileSystem
 	thread      uint32
 	mayLockDirs bool // The kernel may keep directories locked until the answer.
+	fills       bool // It reads pages. That is set before any wait.
 
 	mu     sync.Mutex      // It guards the rest, since a request may start goroutines.
 	inner  context.Context // It can be cancelled by itself once watch is set.
@@ -87,7 +88,7 @@ func (c *requestContext) Done() <-chan struct{} {
 				c.fs.stalls.Add(1)
 				defer c.fs.stalls.Add(-1)
 			}
-			awaitDeath(ctx, c.thread)
+			awaitDeath(ctx, c.thread, c.fills)
 			cancel()
 		})
 	}

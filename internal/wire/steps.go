@@ -119,3 +119,6 @@ func TraceOf(job *pb.Restore) *pb.RestoreTrace {
 
 // MaxReceiving is how many reservations one caller may hold (R21).
 const MaxReceiving = 16
+
+// MaxAwaited is how many files a pb.RecallRequest may name, and so the longest ring of waiting clients that is found.
+const MaxAwaited = 64

@@ -63,6 +63,12 @@ type Run interface {
 	LatestCall() (progress Progress, start uint64)
 }
 
+// Sourced is a Call that can be under way, as far as Progress knows, and need no more of its caller's memory.
+type Sourced interface {
+	// AwaitsSource reports whether another piece will come, whose bytes the kernel does not have yet.
+	AwaitsSource() bool
+}
+
 // Piece describes one request of a write().
 type Piece struct {
 	Inode  Inode
@@ -410,4 +416,32 @@ func (l *Log) KeepsLease(inode Inode, recalled bool) (keeps bool) {
 		}
 	}
 	return l.awaitsCutCall(inode) || keeps
+}
+
+// InMidWrite returns the files for which KeepsLease may be true. Some may come twice.
+func (l *Log) InMidWrite() (inodes []Inode) {
+	for _, w := range l.splitWrites {
+		inodes = append(inodes, w.inode)
+	}
+	for inode := range l.cutCalls {
+		inodes = append(inodes, inode)
+	}
+	return inodes
+}
+
+// AwaitsSource reports whether the write() to such a file is waiting for its caller's memory.
+func (l *Log) AwaitsSource(inode Inode) bool {
+	for _, w := range l.splitWrites {
+		if w.inode == inode && !w.busy && awaitsSource(w.call) {
+			return true
+		}
+	}
+	return l.cutCalls[inode] != nil && awaitsSource(l.cutCalls[inode].run)
+}
+
+func awaitsSource(call Call) bool {
+	if sourced, is := call.(Sourced); is {
+		return sourced.AwaitsSource()
+	}
+	return call != nil && call.Progress() == UnderWay
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 // mapper returns a client whose reclaims run a function, and a file of it that could be mapped for writing.
@@ -158,12 +157,12 @@ func TestAnOutageBesideAStalledWriteLeavesNoFillWithoutTheLease(t *testing.T) {
 }
 
 func TestWritesThatCopyFromEachOthersFilesGoOn(t *testing.T) {
-	known.Bug(t, "fix-crossed-copies-from-mappings-deadlock", testCrossedCopies)
+	t.Run("two", func(t *testing.T) { testCrossedCopies(t, "x/f", "x/g") })
+	t.Run("a ring", func(t *testing.T) { testCrossedCopies(t, "x/f", "y/g", "z/h", "x/i") })
 }
 
-func testCrossedCopies(t *testing.T) {
+func testCrossedCopies(t *testing.T, paths ...string) {
 	supervise(t, func(s supervised) {
-		paths := []string{"x/f", "x/g"}
 		var copiers []func()
 		for _, path := range paths {
 			s.write(path, "old")
@@ -171,7 +170,7 @@ func testCrossedCopies(t *testing.T) {
 		for i, path := range paths {
 			c := s.Connect(path[2:])
 			c.OnReclaim(func(context.Context, client.Node) {})
-			source, target := s.mapFile(c, path), s.mapFile(c, paths[1-i])
+			source, target := s.mapFile(c, path), s.mapFile(c, paths[(i+1)%len(paths)])
 			_, err := target.Write(s.ctx, client.Write{Data: []byte("new"), More: true, Call: endlessCall{}})
 			s.must(err)
 			copiers = append(copiers, func() {

@@ -103,6 +103,7 @@ func (l *leader) recall(ctx context.Context, request *pb.RecallRequest) (*pb.Rec
 	if err := l.allowLease(ctx, &pb.AcquireRequest{Header: request.Header, Ino: request.Ino}); err != nil {
 		return nil, err
 	}
+	l.guests.noteAwaited(realm.Ino(request.Ino), realm.Session(request.Header.GetSession()), request.Awaits)
 	return l.guests.describeRecall(realm.Ino(request.Ino), l.outage()), nil
 }
 

@@ -24,6 +24,8 @@ const (
 	recallLimit = wire.FenceAfter + time.Second
 	// sendingLimit is how long a holder's word counts that its link is to blame. It lets 64 MiB through at 40 KiB/s.
 	sendingLimit = 30 * time.Minute
+	// awaitedFor is how long its word counts that it waits for another lease.
+	awaitedFor = time.Second
 
 	// A snapshot's context reaches all of its writers within 0.7 s.
 	minPushes     = 8
@@ -74,6 +76,8 @@ type recall struct {
 	holder realm.Session
 	ticks  int
 	spared int // Ticks that have not counted, since the holder was sending.
+	// awaits has the holder's pb.RecallRequest.Awaits, each with the time when it was last given.
+	awaits map[uint64]time.Time
 }
 
 // newGuests starts from nothing, so no orphan goes until every session has said
@@ -257,6 +261,28 @@ func (g *guests) recallLocked(ino realm.Ino, holder realm.Session) {
 	}
 }
 
+// noteAwaited also forgets what has not been repeated.
+func (g *guests) noteAwaited(ino realm.Ino, session realm.Session, awaits []uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	recall := g.recalls[ino]
+	if recall == nil {
+		return
+	}
+	maps.DeleteFunc(recall.awaits, func(_ uint64, given time.Time) bool { return time.Since(given) > awaitedFor })
+	if recall.holder != session || len(awaits) == 0 || len(awaits) > wire.MaxAwaited {
+		return
+	}
+	if recall.awaits == nil {
+		recall.awaits = map[uint64]time.Time{}
+	}
+	for _, awaited := range awaits {
+		if _, has := recall.awaits[awaited]; has || len(recall.awaits) < wire.MaxAwaited {
+			recall.awaits[awaited] = time.Now()
+		}
+	}
+}
+
 func (g *guests) describeRecall(ino realm.Ino, outage bool) *pb.RecallReply {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -268,6 +294,7 @@ func (g *guests) describeRecall(ino realm.Ino, outage bool) *pb.RecallReply {
 	return &pb.RecallReply{
 		HolderIsSilent:      !outage && !holder.attends() && (holder == nil || !holder.unheard),
 		CountedMilliseconds: uint32(recall.ticks) * uint32(tick.Milliseconds()),
+		HolderAwaits:        slices.Sorted(maps.Keys(recall.awaits)),
 	}
 }
 

@@ -1496,12 +1496,14 @@ func (x *AcquireRequest) GetReceiving() []*Reservation {
 	return nil
 }
 
-// RecallRequest asks how the recall of a write lease stands, from level 3 on. Only the shard can
+// RecallRequest asks how the recall of a write lease stands. Only the shard can
 // tell a client's fault from an outage of the servers.
 type RecallRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Ino    uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	// From the holder: a write keeps the lease, and may be waiting for those of these files. At most wire.MaxAwaited.
+	Awaits        []uint64 `protobuf:"varint,3,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1550,11 +1552,19 @@ func (x *RecallRequest) GetIno() uint64 {
 	return 0
 }
 
+func (x *RecallRequest) GetAwaits() []uint64 {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
 // RecallReply is empty if there is no recall.
 type RecallReply struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	HolderIsSilent      bool                   `protobuf:"varint,1,opt,name=holder_is_silent,json=holderIsSilent,proto3" json:"holder_is_silent,omitempty"`              // Though the servers work, and it has been heard by this leader.
 	CountedMilliseconds uint32                 `protobuf:"varint,2,opt,name=counted_milliseconds,json=countedMilliseconds,proto3" json:"counted_milliseconds,omitempty"` // Towards the holder's fence.
+	HolderAwaits        []uint64               `protobuf:"varint,3,rep,packed,name=holder_awaits,json=holderAwaits,proto3" json:"holder_awaits,omitempty"`               // What the holder has lately given as RecallRequest.awaits.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1601,6 +1611,13 @@ func (x *RecallReply) GetCountedMilliseconds() uint32 {
 		return x.CountedMilliseconds
 	}
 	return 0
+}
+
+func (x *RecallReply) GetHolderAwaits() []uint64 {
+	if x != nil {
+		return x.HolderAwaits
+	}
+	return nil
 }
 
 // A session numbers its requests for leases, and says with each release which it
@@ -5638,13 +5655,15 @@ const file_shard_proto_rawDesc = "" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
 	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\"J\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\"b\n" +
 	"\rRecallRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03ino\x18\x02 \x01(\x04R\x03ino\"j\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
+	"\x06awaits\x18\x03 \x03(\x04R\x06awaits\"\x8f\x01\n" +
 	"\vRecallReply\x12(\n" +
 	"\x10holder_is_silent\x18\x01 \x01(\bR\x0eholderIsSilent\x121\n" +
-	"\x14counted_milliseconds\x18\x02 \x01(\rR\x13countedMilliseconds\"6\n" +
+	"\x14counted_milliseconds\x18\x02 \x01(\rR\x13countedMilliseconds\x12#\n" +
+	"\rholder_awaits\x18\x03 \x03(\x04R\fholderAwaits\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +

@@ -40,6 +40,7 @@ func TestOthersAtADestination(t *testing.T) {
 		"do not include the receiver's own late close":        testLateClose,
 		"cannot reserve a directory that is not their own":    testOnlyOwnersReserve,
 		"lose no store to a mapping":                          testEarlierMapping,
+		"read pages for which a killed program had waited":    testKilledWaiter,
 		"hold up no transfer by mapping a file":               testMappingInTheWay,
 		"keep the bytes of their own hard links":              testLinkOutside,
 		"get in again after a user's read-only copy":          testReadOnlyCopy,
@@ -233,6 +234,25 @@ func testEarlierMapping(t *testing.T, s neighbours) {
 	time.Sleep(time.Second) // The store must wait, so there is nothing to wait for.
 	check(t, control.DeleteSnapshot(s.second, marker), m.in.Close(), m.Wait())
 	shell(t, s.second, `[[ $(cat shot/still) == x ]]`)
+}
+
+func testKilledWaiter(t *testing.T, s neighbours) {
+	m := startMapper(t, s.elsewhere+"/shot/still")
+	m.begin(t, "")
+	receiver, err := control.OpenReceiver(s.second)
+	check(t, err)
+	marker, err := receiver.Snapshot("marker", client.SnapshotOptions{Reserves: true})
+	receiver.Close()
+	check(t, err)
+	m.begin(t, "m[0]")
+	m.awaitRest(t)
+	check(t, m.Process.Kill())
+	_ = m.Wait() // It tells of the kill.
+	rescue := time.AfterFunc(30*time.Second, func() { _ = control.DeleteSnapshot(s.second, marker) })
+	shell(t, s.elsewhere, `python3 -c 'import mmap, os; assert mmap.mmap(os.open("shot/still", os.O_RDONLY), 0, prot=mmap.PROT_READ)[:1] == b"1"'`)
+	if !rescue.Stop() {
+		t.Error("the reader waited for the reservation's end")
+	}
 }
 
 func testMappingInTheWay(t *testing.T, s neighbours) {

@@ -3,6 +3,7 @@ package mounts
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -197,4 +198,52 @@ func TestPagesFollowAnotherMountsChangesUnasked(t *testing.T) {
 			})
 		}
 	}})
+}
+
+// crossedCopier writes its own file's mapping into the other file, and then stores to a page that it has just read.
+const crossedCopier = `
+import mmap, os, sys
+memory, other = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0), os.open(sys.argv[2], os.O_WRONLY | int(sys.argv[3]))
+for _ in sys.stdin:
+    assert os.pwrite(other, memory, 0) == len(memory)
+    memory[-16:] = os.urandom(16)
+    memory.flush()
+    print(flush=True)
+`
+
+func TestMountsCopyFromTheirMappingsIntoEachOthersFiles(t *testing.T) {
+	t.Parallel()
+	labtest.NeedTool(t, "python3")
+	playAll(t, scenario{"direct", func(t *testing.T, d dirs) { testCrossedCopies(t, d, 0) }},
+		scenario{"synchronous", func(t *testing.T, d dirs) { testCrossedCopies(t, d, os.O_SYNC) }})
+	t.Run("unseen", func(t *testing.T) {
+		cluster := startInContainers(t)
+		testCrossedCopies(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, 0)
+	})
+}
+
+func testCrossedCopies(t *testing.T, d dirs, flags int) {
+	write(t, d.a+"/f", strings.Repeat("f", 4<<20))
+	write(t, d.b+"/g", strings.Repeat("g", 4<<20))
+	var orders []io.Writer
+	var answers []io.Reader
+	for _, files := range [][2]string{{d.a + "/f", d.a + "/g"}, {d.b + "/g", d.b + "/f"}} {
+		copier := exec.Command("python3", "-c", crossedCopier, files[0], files[1], fmt.Sprint(flags))
+		copier.Stderr = os.Stderr
+		in, inErr := copier.StdinPipe()
+		out, outErr := copier.StdoutPipe()
+		check(t, errors.Join(inErr, outErr, copier.Start()))
+		defer func() { check(t, errors.Join(in.Close(), copier.Wait())) }()
+		orders, answers = append(orders, in), append(answers, out)
+	}
+	for range 8 {
+		within(t, 14*time.Second, "the copies", func() error { // After 15 s the writes would be cut.
+			_, err := fmt.Fprintln(io.MultiWriter(orders...))
+			for _, out := range answers {
+				_, readErr := out.Read(make([]byte, 1))
+				err = errors.Join(err, readErr)
+			}
+			return err
+		})
+	}
 }
