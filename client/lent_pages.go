@@ -6,10 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // The kernel does not say when a program writes to a mapped page, nor which of its bytes. So a write-back can be saved only as a
@@ -227,17 +225,12 @@ func (c *Client) noteHolderLocked(s *session, n *inode, request *error) {
 	}
 }
 
-// askRecall reports false if the shard has answered that it cannot tell.
+// askRecall reports false if the shard has answered that it cannot tell. The session's poll keeps track of the leader.
 func (c *Client) askRecall(ctx context.Context, s *session, file Node, awaits []uint64) (_ *pb.RecallReply, known bool) {
 	request := &pb.RecallRequest{Header: c.header(file.shard(), s), Ino: file.Ino, Awaits: awaits}
-	if roster.Level(c.router.Cluster()) >= level.Three {
-		reply, err := ask(ctx, c, wire.Recall, file.shard(), request)
-		return reply, err == nil
-	}
-	// The leader may run a release without this call, and the router would then take it for a stranger.
 	call, cancel := context.WithTimeout(ctx, wire.LongPoll)
 	defer cancel()
-	reply, err := wire.Recall.Call(call, c.router.Node, c.router.Leader(file.shard()), request)
+	reply, err := wire.Recall.AskOnce(call, c.router, file.shard(), request)
 	return reply, err == nil || wire.Passing(err) || call.Err() != nil
 }
 

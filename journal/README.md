@@ -317,7 +317,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Shared appends beside a shared mapping stalled a mount's snapshots](bug-record-appends-and-mappings-stall-snapshots.md) | Fixed |
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
-| [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Open |
+| [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
+| [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
 | [Two files that rollbacks had made from one shared their locks](bug-fix-two-restored-files-share-their-locks.md) | Fixed |
 | [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Open |
@@ -536,7 +537,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
 | [No mirror runs through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Open |
-| [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Open |
+| [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Partly |
 | [A mirror with nothing to send leaves its destination reserved](bug-mirror-with-nothing-to-send-stays-reserved.md) | Open |
 | [A mirror stopped after it had taken back a transfer](bug-fix-mirror-stops-after-taking-back.md) | Fixed |
 | [`warm` refused a directory that it could not pin](bug-fix-warm-refuses-what-it-cannot-pin.md) | Fixed |

@@ -12,4 +12,4 @@
 
 **Test** `TestAnOutageBesideAStalledWriteLeavesNoFillWithoutTheLease` in `internal/lab/sim`. The reproducer says "right".
 
-**Cost** Crossed copies wait for each other again. Two of 8 MiB took 46 s, with the right bytes and no fence.
+**Cost** Crossed copies waited for each other again, until their second fix.

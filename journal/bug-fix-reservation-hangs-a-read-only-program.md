@@ -1,6 +1,6 @@
 # A read-only program hangs under a reservation, and no kill ends it
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Hang. Reservations caused it, and the last release lacks it.
 
@@ -8,9 +8,12 @@
 
 **Seen** 2 of 2. Under a dead mirror's reservation, a program maps a file through O_RDWR and touches it. A second on that mount maps it through O_RDONLY. That one still waits after the first is killed, and after its own SIGKILL, until the marker is deleted. The control, with both read-only, is right.
 
-**Cause** By reading: `awaitUnreservedToFillLocked` waits until the reservation ends. The fill is the kernel's read-ahead, which no kill interrupts, and which keeps the pages locked and the dead program's handle open.
+**Cause** `awaitUnreservedToFillLocked` waits until the reservation ends. The fill is the kernel's read-ahead, which keeps the pages locked and the dead program's handle open. The mount looked only whether its caller was dying, and that had gone.
 
-**Fix** None yet. The wait stays, since without it [a store to a mapping is lost](bug-library-sync-drops-a-mapped-write.md), which is worse.
-One idea is untried: fail such a read-ahead at once, so that only the fault's own read waits. But the mount can tell the two apart only by their length, so a file of one page would still hang.
+**Fix** Any fill ends once its caller has gone. Whoever needs those pages then asks again, and the handle is released.
 
-**Test** `TestReproducers/fix-reservation-hangs-a-read-only-program`, which is expected to fail.
+**What is left** While a living program has the file open with O_RDWR, every mapping of it on that mount waits. So it does after a kill, if the mount cannot see its callers. A `read` does not wait.
+Mappings of one inode share their pages, and FUSE tells of no store. So a page that the reader got could take [a store that nothing can save](bug-library-sync-drops-a-mapped-write.md).
+An inode of its own for the reader would [miss the stores](bug-second-inode-of-a-reader.md) that follow the reservation. A write-back that waited for its end would hold up all changes of that mount, which may be the receiver's.
+
+**Test** `TestOthersAtADestination`, "read pages for which a killed program had waited". The reproducer said "right". It now leaves the first program alive, and is expected to fail.

@@ -13,4 +13,4 @@ We weighed the age of the recall in place of silence. But stores count as down o
 
 **Test** `TestOnlyASilentHolderLeavesAFillWithoutTheLease` and `TestOnlyTimeInWhichTheServersWorkEndsAReclaim` in `internal/lab/sim`, which failed without the fix. The reproducers say "right", with the stores and with the metas away.
 
-**Cost** A fault in a file that is open with `O_RDWR` waits as a write would, until the fence, if the holder reaches the metas but no store, if it fell silent under an earlier leader, or below level 3.
+**Cost** A fault in a file that is open with `O_RDWR` waits as a write would, until the fence, if the holder reaches the metas but no store, if it fell silent under an earlier leader, or if the leader runs the last release.

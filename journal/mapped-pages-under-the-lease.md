@@ -30,7 +30,7 @@ The mount keeps a checksum of each page. A write-back of a page that has been wi
 | The holder is unreachable | A fill goes on without the lease once the shard calls the holder silent, after 3 s, unless its program is known to write. When the lease comes, the pages are dropped if the file has changed. |
 | A page that was loaded before a lock is written under it, and the unlock then holds up the whole mount | An exclusive lock drops the pages that have no lease, and its holder counts as known to write. |
 | A remount has to give up leases, and a busy mapper would never let a reclaim end | A lease with pages that nobody wants [goes along](bug-admin-remount-lets-go-of-dirty-mapped-pages.md). |
-| A `write` keeps one lease while its source waits for another | Nothing yet: [two such writes wait for each other](bug-fix-crossed-copies-from-mappings-deadlock.md). |
+| A `write` keeps one lease while its source waits for another | Clients find [a ring of such writes](bug-fix-crossed-copies-from-mappings-deadlock.md), and then get each piece's pages without the lease. |
 | Mounts that fight over pages leave a remount no still moment | A fill that needs a new lease gives way to the hold, and one in 40 ms goes on, in case the work that the hold waits for needs it. |
 
 Beside six processes on three mounts that wrote to the same pages, on a crowded machine, a remount took 6 to 20 s without that, and 0.1 to 7 s with it. No call waited for over 0.5 s.

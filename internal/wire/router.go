@@ -158,6 +158,15 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	}
 }
 
+// AskOnce calls whomever the router takes for the leader, and teaches it nothing. So a leader
+// whose release lacks the method is not taken for a stranger.
+func (m Method[Q, R]) AskOnce(ctx context.Context, r *Router, group realm.Shard, request *Q) (*R, error) {
+	r.mu.Lock()
+	via, address := r.route(group).via, r.route(group).address
+	r.mu.Unlock()
+	return m.Call(ctx, r.through(via), address, request)
+}
+
 // Passing reports whether a failed call is worth another try.
 func Passing(err error) bool {
 	return Is(err, pb.Failure_UNAVAILABLE) || Is(err, pb.Failure_NOT_LEADER)

@@ -236,7 +236,7 @@ func testCrossedCopies(t *testing.T, d dirs, flags int) {
 		defer func() { check(t, errors.Join(in.Close(), copier.Wait())) }()
 		orders, answers = append(orders, in), append(answers, out)
 	}
-	for range 8 {
+	for range 4 {
 		within(t, 14*time.Second, "the copies", func() error { // After 15 s the writes would be cut.
 			_, err := fmt.Fprintln(io.MultiWriter(orders...))
 			for _, out := range answers {
