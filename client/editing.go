@@ -10,13 +10,16 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-// A shard sees whole objects and no handles. So only the client can tell it whether a handle has replaced all that an
-// earlier writer had finished, which counts as a rewrite, and whether it makes up for what a dead writer has left undone.
+// A shard sees whole objects and no handles. So only the client can tell it whether a handle has rewritten what an
+// earlier writer had finished or only amended it, and whether it makes up for what a dead writer has left undone.
 
 // editing is what a handle has done to the contents that it found.
 type editing struct {
 	left       []span                 // The bytes that it has neither written nor cut off, in order.
-	mayRewrite bool                   // What it found was closed.
+	found      uint64                 // The size at its first edit.
+	replaced   uint64                 // How many of those bytes are not left.
+	mayFill    bool                   // What it found may have had gaps, so only by replacing all is it known to replace any.
+	mayRewrite bool                   // What it found was closed, and it has yet to be counted.
 	isFrame    func(name string) bool // See KnowFrames. It may be nil.
 }
 
@@ -25,6 +28,23 @@ type span struct{ from, to uint64 }
 
 // maxSpansLeft bounds editing.left. A write that would exceed it is not counted.
 const maxSpansLeft = 1 << 14
+
+// maxAmendment has room for a picture's header and its table of lines.
+const maxAmendment = 64 << 10
+
+// exceedsAmendment reports whether to change so many bytes is to write the file, and not to amend it.
+func (e *editing) exceedsAmendment(bytes uint64) bool { return bytes > min(e.found/2, maxAmendment) }
+
+// reach takes the size that the file has now.
+func (e *editing) reach(size uint64) writelog.Reach {
+	switch {
+	case e.found == 0 || e.exceedsAmendment(e.replaced+size-min(size, e.found)):
+		return writelog.Writes
+	case e.replaced > 0 && !e.mayFill:
+		return writelog.Patches
+	}
+	return writelog.Adds
+}
 
 // replace takes the bytes [from, to) out of those that are left, and reports whether they were the last.
 func (e *editing) replace(from, to uint64) bool {
@@ -35,6 +55,9 @@ func (e *editing) replace(from, to uint64) bool {
 	}
 	ends := slices.DeleteFunc([]span{{e.left[i].from, from}, {to, e.left[j-1].to}}, func(s span) bool { return s.from >= s.to })
 	if len(e.left)-(j-i)+len(ends) <= maxSpansLeft {
+		for _, s := range e.left[i:j] {
+			e.replaced += min(s.to, to) - max(s.from, from)
+		}
 		e.left = slices.Replace(e.left, i, j, ends...)
 	}
 	return len(e.left) == 0
@@ -59,14 +82,23 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	e, n, first := &f.editing, f.inode, f.writes == 0 && !f.created
 	if first && was > 0 {
 		e.left, e.mayRewrite = []span{{0, was}}, !n.unclosed
+		e.found, e.replaced, e.mayFill = was, 0, n.Record().GetGapEnd() > 0 || n.Record().GetSize() != was
 	}
+	size := max(was, what.to)
 	if what.truncates {
-		what.to = math.MaxUint64
+		size, what.to = what.from, math.MaxUint64
 	}
 	replaced := e.replace(what.from, what.to)
-	rewrites, renews := replaced && e.mayRewrite, replaced || what.truncates && what.from <= was
+	rewrites := e.mayRewrite && (replaced || !e.mayFill && e.exceedsAmendment(e.replaced))
+	e.mayRewrite = e.mayRewrite && !rewrites
+	renews := replaced || what.truncates && what.from <= was
 	renews = renews || first && (was == 0 || e.isFrame == nil || !e.isFrame(string(n.Record().Name)))
 	n.unclosed = true
 	told := roster.Level(f.client.router.Cluster()) >= level.Three
 	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites && told, ch.Renews || renews || !told
+	if told {
+		ch.Reach = max(ch.Reach, e.reach(size))
+	} else {
+		ch.Reach = writelog.Writes
+	}
 }

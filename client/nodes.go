@@ -75,7 +75,7 @@ type Attr struct {
 	Dirty      bool
 	// Writing means that some client has made or changed the file, and has yet to close it.
 	Writing bool
-	// Rewrites counts how often all the committed contents under the file's name have been replaced.
+	// Rewrites counts how often the committed contents under the file's name have been replaced.
 	// ReplacedSize is the size of the last of them, or 0 if their writer had not finished.
 	Rewrites     uint32
 	ReplacedSize uint64
@@ -84,9 +84,19 @@ type Attr struct {
 	// Expires is until when the caller may cache it.
 	Expires time.Time
 
-	version  version // For a Mirror.
-	removals Removals
+	version    version // For a Mirror.
+	removals   Removals
+	amendments Amendments
 }
+
+// Amendments tells of the small changes, such as to a header, that a file has had since its WrittenIndex.
+type Amendments struct {
+	WrittenMtime int64  // Its mtime before them, or 0 if there were none.
+	PatchedIndex uint64 // Places the last that replaced any bytes among the shard's values of WrittenIndex, or is 0.
+}
+
+// Amendments is zero for those that were made before format level 3.
+func (a Attr) Amendments() Amendments { return a.amendments }
 
 // Removals tells of the files that had a file's name before it, and were removed.
 type Removals struct {

@@ -116,7 +116,8 @@ func (f *File) abandon(s *session) {
 type History struct {
 	Rewrites, Removals uint32
 	ReplacedSize       uint64
-	Unordered          bool // Its WrittenIndex is to be 0, so that only its mtime places it among other files.
+	Amendments         Amendments `json:",omitzero"`
+	Unordered          bool       // Its WrittenIndex is to be 0, so that only its mtime places it among other files.
 }
 
 // SetHistory gives a copy of a regular file that of its original, and makes it count as written last.
@@ -127,6 +128,7 @@ func (c *Client) SetHistory(ctx context.Context, node Node, history History) err
 	}
 	request := &pb.SetAttr{Ino: node.Ino, Owner: requiredOwner(ctx), History: &pb.SetAttr_History{
 		Rewrites: history.Rewrites, Removals: history.Removals, ReplacedSize: history.ReplacedSize, Unordered: history.Unordered,
+		WrittenMtime: history.Amendments.WrittenMtime, PatchedIndex: history.Amendments.PatchedIndex,
 	}}
 	return c.submit(ctx, c.operation(&pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }

@@ -1,13 +1,16 @@
 # Half a second take is safe once every frame has been patched
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the check's fixes (a model).
 
 **Seen** Frames 1-2 of four were rendered again, and then a tool patched four bytes of each. The shot was safe, with a snapshot of the first take or without. The last release does the same.
 
-**Cause** By reading, the check takes any change of a frame for a new rendering, both in comparing snapshots and in ordering writes.
+**Cause** Any change moved a frame to the end of its shard's order of writing. So the frames with fewer rewrites seemed to have come last, as after a retry.
 
-**Fix** None yet. A patch no longer counts as a rewrite, which is not enough.
+**Fix** From level 3 the client flags a change as an amendment while its handle has replaced or added at most half the file's size, and at most 64 KiB. An amendment leaves the file's place in that order, and the inode keeps the mtime from before it, which orders frames of different shards. `sync` and `mirror` carry both.
+A tool that stamps by writing every file anew makes the calls of a whole take, and counts as one.
 
-**Test** internal/lab/e2e/reproducers/testdata/fix-stamped-headers-hide-half-a-take/run, which is marked.
+**Test** frame-history.sh in internal/lab/e2e/mounts, and the two property tests in internal/snapshot/frames.
+
+**Cost** Two more fields in the inode of an amended file, and no request. If a first take's very last write only amends a frame, and a retry has rewritten a whole frame since all were written, it is called mixed.

@@ -12,4 +12,14 @@
 We had each file note when its predecessor was written. The latest writes were a whole take if every predecessor was older than every present frame, and half a take if they had been written twice since the oldest frame. That was undone, since it [refused first takes, and copies did not carry it](bug-fix-order-of-predecessors-misjudges-takes.md).
 Not every case can be told: frames 1-4, 3-4, 1-4, 1-2 are also three whole takes, the later two in the order 3, 4, 1, 2.
 
+**Proof that no evidence tells the reproducer's two shots** No call says to which take a write belongs. The file system sees only the order of the saves, and pauses say nothing, since a straggler may come at any time. Bars part the takes here:
+
+| Saves | A finished shot | A spoilt one |
+|---|---|---|
+| 1 2 3 4 3 4 1 2 3 4 | 1 2 3 4 / 3 4 / 1 2 3 4: a take, half a take and a whole one | 1 2 3 4 / 3 4 1 2 / 3 4: two whole takes, of which the second began with the other task, and half a third |
+| 1 2 1 2 3 4 3 4 | One take on two nodes, whose tasks each save twice | 1 2 / 1 2 3 4 / 3 4: a false start, a whole take and half another |
+
+In each row the same nodes can write the same bytes at the same times. So any rule misjudges one shot of each row. The first row is refused, and `--mixed` settles it. The second is passed, since to refuse it refuses every first take of a renderer that saves twice. `--since` settles it.
+The proof does not cover a whole take that removes some frames and overwrites the rest.
+
 **Test** internal/lab/e2e/reproducers/testdata/user-whole-second-take-stays-mixed/run, which is marked.

@@ -63,6 +63,8 @@ type Change struct {
 	GapEnd uint64
 	// Rewrites and Renews are the host's to set. See pb.FileChange, whose keeps_abandoned is the opposite of Renews.
 	Rewrites, Renews bool
+	// Reach is the host's to raise, to that of its furthest edit.
+	Reach Reach
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
 
@@ -180,6 +182,7 @@ func (ch *Change) encode() *pb.FileChange {
 	file := &pb.FileChange{
 		Ino: uint64(ch.Inode.Ino()), Base: ch.Inode.Record().Generation + uint64(len(ch.earlier())),
 		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, GapEnd: ch.GapEnd, Rewrites: ch.Rewrites, KeepsAbandoned: !ch.Renews,
+		Amends: ch.Reach == Adds || ch.Reach == Patches, Patches: ch.Reach == Patches,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)
@@ -192,3 +195,13 @@ func (ch *Change) encode() *pb.FileChange {
 	}
 	return file
 }
+
+// Reach is how far a handle has gone in changing the contents that it found. It is 0 if that is not told.
+type Reach uint8
+
+// The first two amend a file. See pb.FileChange.
+const (
+	Adds Reach = iota + 1
+	Patches
+	Writes
+)

@@ -230,7 +230,8 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	takeOver(file, change)
 	u.changeObjects(file, change)
 	if u.level() >= level.Two {
-		time, file.WrittenIndex = wire.CtimeAfter(file.Ctime, change.Mtime), u.totals.Index
+		time = wire.CtimeAfter(file.Ctime, change.Mtime)
+		u.noteWriting(file, change)
 	}
 	file.GapEnd = wire.GapEndAfter(file.GapEnd, keptBy(change), change.GapEnd)
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"syscall"
 
@@ -26,6 +27,17 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites+1, 0
 	default:
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites+1, replaced.Size
+	}
+}
+
+// noteWriting places a change in the order of the shard's files. An amendment leaves its file where it was.
+func (u *update) noteWriting(file *pb.Inode, change *pb.FileChange) {
+	if !change.Amends {
+		file.WrittenIndex, file.WrittenMtime, file.PatchedIndex = u.totals.Index, 0, 0
+		return
+	}
+	if file.WrittenMtime = cmp.Or(file.WrittenMtime, file.Mtime); change.Patches {
+		file.PatchedIndex = u.totals.Index
 	}
 }
 
@@ -102,6 +114,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
+		file.WrittenMtime, file.PatchedIndex = history.WrittenMtime, history.PatchedIndex
 		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
 			file.WrittenIndex = 0
 		}

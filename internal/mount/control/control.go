@@ -126,7 +126,7 @@ type message struct {
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
 
-	// Removals has a client.Removals for each of the Entries, if the request was WithRemovals.
+	// Removals has a client.Removals and a client.Amendments for each of the Entries, if the request was WithRemovals.
 	WithRemovals bool   `json:",omitzero"`
 	Removals     []byte `json:",omitzero"`
 

@@ -29,6 +29,7 @@ func (m *message) setEntries(listed client.Page, withRemovals bool) (err error) 
 		m.Entries = append(append(m.Entries, byte(len(entry.Name))), entry.Name...)
 		if withRemovals {
 			m.Removals, _ = binary.Append(m.Removals, binary.LittleEndian, entry.Removals) // Its size is fixed.
+			m.Removals, _ = binary.Append(m.Removals, binary.LittleEndian, entry.Amendments)
 		}
 	}
 	return err
@@ -44,10 +45,12 @@ func (m *message) entries(withRemovals bool) (frames.Page, error) {
 		}
 		entry.Name, rest = string(rest[1:][:rest[0]]), rest[1:][rest[0]:]
 		if withRemovals {
-			if n, err = binary.Decode(m.Removals, binary.LittleEndian, &entry.Removals); err != nil {
-				return frames.Page{}, syscall.EPROTO
+			for _, field := range []any{&entry.Removals, &entry.Amendments} {
+				if n, err = binary.Decode(m.Removals, binary.LittleEndian, field); err != nil {
+					return frames.Page{}, syscall.EPROTO
+				}
+				m.Removals = m.Removals[n:]
 			}
-			m.Removals = m.Removals[n:]
 		}
 		all = append(all, entry)
 	}

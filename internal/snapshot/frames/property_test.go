@@ -112,6 +112,14 @@ func (s *shot) newPass() {
 	s.passes[0] = path.Join(shotDir, "new", strings.ReplaceAll(oneOf(s, passLayouts...), "P", oneOf(s, passWords...)))
 }
 
+// maybeNewPass leaves it to chance whether a snapshot has the first take of the pass to be spoilt.
+func (s *shot) maybeNewPass() {
+	if s.vacancies = map[string]inode{}; s.IntN(2) == 0 {
+		s.newPass()
+		s.render(s.passes[0], s.first, s.last)
+	}
+}
+
 // arrive renders a new pass elsewhere, where a snapshot has it, and moves its directory into the shot.
 func (s *shot) arrive() {
 	s.newPass()
@@ -229,6 +237,16 @@ var spoilings = map[string]func(s *shot){
 		s.render(s.passes[0], s.first, s.last)
 		s.renderAgain(s.someFrames())
 	},
+	"half a second take, and a patch of every frame": func(s *shot) {
+		s.maybeNewPass()
+		s.renderAgain(s.someFrames())
+		s.each(s.passes[0], s.first, s.last, s.patch)
+	},
+	"half a second take that writes only a few bytes": func(s *shot) {
+		s.maybeNewPass()
+		first, last := s.someFrames()
+		s.each(s.passes[0], first, last, s.patch)
+	},
 	"a rollback to half a second take": func(s *shot) {
 		s.renderAgain(s.someFrames())
 		midway := s.snapshot(shotDir)
@@ -261,6 +279,7 @@ var changes = map[string]func(s *shot){
 		s.render(s.passes[0], s.first+1, s.first+1)
 	},
 	"a pass that is moved in, and a whole second take": func(s *shot) { s.arrive(); s.render(s.passes[0], s.first, s.last) },
+	"a patch of every frame":                           func(s *shot) { s.maybeNewPass(); s.each(s.passes[0], s.first, s.last, s.patch) },
 	"a renamed pass": func(s *shot) {
 		s.renamePass()
 		s.passes[0] = shotDir + "/%d"

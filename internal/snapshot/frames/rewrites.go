@@ -95,11 +95,13 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 
 // byWriting orders frames by when they were written. It goes by their writers' clocks only where no shard can tell.
 func byWriting(a, b *member) int {
-	unordered := func(m *member) bool { return m.WrittenIndex == 0 && m.Rewrites+m.Removals.Count > 0 } // It is a copy.
+	unordered := func(m *member) bool {
+		return m.WrittenIndex == 0 && (m.Rewrites+m.Removals.Count > 0 || m.Amendments.WrittenMtime != 0)
+	} // It is a copy.
 	if a.WrittenIndex != b.WrittenIndex && !unordered(a) && !unordered(b) && realm.Ino(a.Ino).Shard() == realm.Ino(b.Ino).Shard() {
 		return cmp.Compare(a.WrittenIndex, b.WrittenIndex)
 	}
-	return cmp.Compare(a.Mtime, b.Mtime)
+	return cmp.Compare(a.WrittenAt(), b.WrittenAt())
 }
 
 func byAge(a, b *member) int {

@@ -27,13 +27,14 @@ type names map[string]inode
 
 type inode struct {
 	Stat
-	removals client.Removals
-	data     []byte
-	hole     bool
-	lost     bool // The cluster has lost a byte in its middle, and does not know.
-	secret   bool
-	target   string
-	xattrs   map[string]string
+	removals   client.Removals
+	amendments client.Amendments
+	data       []byte
+	hole       bool
+	lost       bool // The cluster has lost a byte in its middle, and does not know.
+	secret     bool
+	target     string
+	xattrs     map[string]string
 }
 
 type taken struct {
@@ -81,8 +82,16 @@ func (s *studio) write(p string, data []byte) {
 		if n.Size > 0 {
 			n.Rewrites, n.ReplacedSize = n.Rewrites+1, n.Size
 		}
-		n.Generation++
+		n.Generation, n.amendments = n.Generation+1, client.Amendments{}
 		n.data, n.Size, n.Mtime, n.WrittenIndex = data, uint64(len(data)), s.clock, uint64(s.clock)
+	})
+}
+
+// patch changes a file's header.
+func (s *studio) patch(p string) {
+	s.edit(p, func(n *inode) {
+		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), PatchedIndex: uint64(s.clock)}
+		n.Generation, n.Mtime = n.Generation+1, s.clock
 	})
 }
 
@@ -176,7 +185,7 @@ func (v view) List(dir, _ string) (Page, error) {
 	}
 	for p, n := range v.taken.names {
 		if p != "." && path.Dir(p) == path.Join(v.top, dir) {
-			page.Entries = append(page.Entries, Entry{path.Base(p), n.Stat, n.removals})
+			page.Entries = append(page.Entries, Entry{path.Base(p), n.Stat, n.removals, n.amendments})
 		}
 	}
 	slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })

@@ -72,7 +72,7 @@ func PageOf(listed client.Page) Page {
 		if entry.Attr == nil { // It has been removed meanwhile, and counts as empty.
 			entry.Attr = &client.Attr{Node: entry.Node, Mode: entry.Type}
 		}
-		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr), entry.Attr.Removals()})
+		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr), entry.Attr.Removals(), entry.Attr.Amendments()})
 	}
 	return page
 }
@@ -81,7 +81,8 @@ func PageOf(listed client.Page) Page {
 type Entry struct {
 	Name string
 	Stat
-	Removals client.Removals
+	Removals   client.Removals
+	Amendments client.Amendments
 }
 
 // Stat has the fields of client.Attr that a survey uses.

@@ -3,6 +3,7 @@ package send
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -62,6 +63,9 @@ type history struct {
 func historiesFor(files []original, allNew bool) (changes []history) {
 	first := files[0]
 	if len(files) == 1 { // Its sequence may have a directory for each frame, and those are copied in any order.
+		if first.Amendments.PatchedIndex != 0 {
+			first.Amendments.PatchedIndex = math.MaxUint64
+		}
 		wanted, raised := first.wanted()
 		if wanted.Unordered = true; raised || historyOf(first.Entry) != (client.History{}) && first.copy.WrittenIndex != 0 {
 			return []history{{first.Name, wanted}}
@@ -73,11 +77,15 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 		if oneShard && a.WrittenIndex != b.WrittenIndex {
 			return cmp.Compare(a.WrittenIndex, b.WrittenIndex)
 		}
-		return cmp.Compare(a.Mtime, b.Mtime)
+		return cmp.Compare(a.WrittenAt(), b.WrittenAt())
 	})
 	entries := make([]frames.Entry, len(files))
 	for i, f := range files {
 		entries[i] = f.Entry
+		// An index means nothing in the copy's shard, so a patch comes before all writing there, or after all.
+		if files[i].Amendments.PatchedIndex = min(f.Amendments.PatchedIndex, 1); f.PatchedAfter(files[len(files)-1].Entry) {
+			files[i].Amendments.PatchedIndex = math.MaxUint64
+		}
 	}
 	for i, count := range frames.TellingRemovals(entries) { // A copy could not tell which say nothing.
 		files[i].Removals.Count = count
@@ -105,7 +113,7 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 
 // wanted returns the original's history if that is the longer, and else the copy's own.
 func (f original) wanted() (_ client.History, raised bool) {
-	if total(f.Entry) > total(f.copy) {
+	if total(f.Entry) > total(f.copy) || total(f.Entry) == total(f.copy) && f.Amendments != f.copy.Amendments {
 		return historyOf(f.Entry), true
 	}
 	return historyOf(f.copy), false
@@ -115,7 +123,7 @@ func total(e frames.Entry) uint32 { return e.Rewrites + e.Removals.Count }
 
 func historyOf(e frames.Entry) client.History {
 	if total(e) == 0 {
-		return client.History{}
+		return client.History{Amendments: e.Amendments}
 	}
-	return client.History{Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize}
+	return client.History{Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize, Amendments: e.Amendments}
 }

@@ -594,13 +594,17 @@ type Inode struct {
 	// over it, and the size of what was replaced last. That is 0 if its writer had not finished.
 	Rewrites     uint32 `protobuf:"varint,170,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	ReplacedSize uint64 `protobuf:"varint,171,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
-	// The index of the shard's command that last changed the contents under its name, or 0 if that is unknown.
+	// The index of the shard's command that last did more than amend the contents under its name, or 0 if that is unknown.
 	// It orders the files of one shard, whatever their writers' clocks say.
 	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	// From level 3 on: how often a file under its name was removed before another came, and the index of
 	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
 	Removals     uint32 `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
 	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
+	// From level 3 on, for contents that were amended since written_index: their mtime before that, and the
+	// index of the last amendment that was a patch, or 0. See FileChange.
+	WrittenMtime int64  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
+	PatchedIndex uint64 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
 	// From level 3 on: the inode whose advisory locks it shares, since a rollback has put it in that one's place. Or 0.
@@ -853,6 +857,20 @@ func (x *Inode) GetRemovals() uint32 {
 func (x *Inode) GetRemovedIndex() uint64 {
 	if x != nil {
 		return x.RemovedIndex
+	}
+	return 0
+}
+
+func (x *Inode) GetWrittenMtime() int64 {
+	if x != nil {
+		return x.WrittenMtime
+	}
+	return 0
+}
+
+func (x *Inode) GetPatchedIndex() uint64 {
+	if x != nil {
+		return x.PatchedIndex
 	}
 	return 0
 }
@@ -3094,7 +3112,8 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdd\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa9\n" +
+	"\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3130,7 +3149,9 @@ const file_types_proto_rawDesc = "" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
-	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\x18\n" +
+	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12$\n" +
+	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
+	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
 	"\tlocked_as\x18\xe2\x04 \x01(\x04R\blockedAs\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +

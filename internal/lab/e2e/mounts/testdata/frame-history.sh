@@ -145,3 +145,23 @@ realmfs sync retried retried-copy
 await retried-copy look --mixed
 verdict() { realmfs snapshot frames "$1" look >/dev/null 2>&1 && echo safe || echo refused; }
 [[ $(verdict retried) == "$(verdict retried-copy)" ]]
+
+# A patch is no new take, and hides none. To patch only some frames mixes them.
+stamp() { for n; do printf '\x89PNG' 1<>"beauty.$n.png"; done; }
+nearly() { for n; do dd if="$T/take/beauty.$n.png" of="beauty.$n.png" bs=8 skip=1 seek=1 conv=notrunc status=none; done; }
+afresh() { rm -r "$B/copy" && both "$1"; }
+mkdir "$A/stamped"
+cd "$A/stamped"
+realmfs snapshot range . 1-4
+render beauty 1 4
+stamp 2
+afresh mixed
+stamp 1 3 4
+afresh safe
+render beauty 1 2
+stamp 1 2 3 4
+both mixed
+nearly 3 4
+judged . safe
+nearly 1 2
+afresh mixed
