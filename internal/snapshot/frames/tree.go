@@ -31,6 +31,8 @@ type Tree interface {
 	// directory those are all that hold it. For another, which has that inode and that parent, they lack
 	// the ancestors' snapshots in which it had the same parent. Some may be Withheld.
 	Earlier(dir string, ino, parent uint64) ([]Snapshot, error)
+	// Forerunners returns those of the top directory in older snapshots, as trees that start at them. See client.Forerunner.
+	Forerunners() ([]Snapshot, error)
 }
 
 // ErrMoved, from Tree.Earlier, means that the snapshots that come with it cannot be read, since the directory has left its path.

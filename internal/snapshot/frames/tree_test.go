@@ -129,3 +129,5 @@ func summary(tree Tree, options Options) string {
 	}
 	return strings.Join(slices.Concat([]string{string(report.Verdict)}, report.Faults(), report.Mixtures(), report.OtherOpen), " | ")
 }
+
+func (f fakeTree) Forerunners() ([]Snapshot, error) { return nil, nil }

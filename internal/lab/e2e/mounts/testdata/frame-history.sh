@@ -165,3 +165,27 @@ nearly 3 4
 judged . safe
 nearly 1 2
 afresh mixed
+
+# A directory with one pass less takes the place of the checked one, or of its parent. Snapshots before and after lack both.
+mkdir "$A/sq4"
+cd "$A/sq4"
+realmfs snapshot range . 1-2
+mkdir .snap/before{1..3}
+mkdir -p remade/render swapped other
+for pass in remade/render swapped other; do render $pass/beauty 1 2; done
+mkdir .snap/begun{1..14}
+for pass in remade/render swapped; do render $pass/depth 1 2; done
+await . whole
+rm -r remade swapped
+mkdir .snap/after{1..3}
+mv other swapped
+mkdir -p remade/render
+render remade/render/beauty 1 2
+for top in remade remade/render swapped; do
+  mkdir $top/.snap/lost
+  fails 'depth.#.png: has been emptied since snapshot "whole"' realmfs snapshot frames $top lost
+done
+for top in remade/render swapped; do
+  render $top/depth 1 2
+  judged $top safe
+done
