@@ -1,6 +1,6 @@
 # A directory's lock is lost when another mount renames the directory
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** An independent tester of the fixes for pinned tasks (a model). ced2b657 has it too.
 
@@ -8,8 +8,10 @@
 
 **Cause** The kernel keeps a directory's locks on its inode and tells the mount nothing. Each name of a directory gets a new node.
 
-**What is left to try** Giving an open directory's node, and its ancestors', under the new name. Two ways were weighed, and neither was built.
+**Fix** After a rename within one parent, a traced open or `stat` of the new name gets the open node. The kernel needs no further lock for that.
+
+**What is left to try** The rest: a move to another parent, a renamed ancestor, and other first calls. That takes giving an open directory's node, and its ancestors', under the new name. Two ways were weighed, and neither was built.
 At a lookup, the kernel fails the call if it cannot get its locks for the move, and a racing `rename` could find one node twice and [win falsely](bug-limit-two-nodes-win-one-rename.md).
 At an open, the new node may be a working directory already, which would lose its path.
 
-**Test** `TestReproducers/fix-remote-rename-drops-directory-lock`, which is expected to fail.
+**Test** `TestADirectorysLockOutlastsANewNameFromAnotherMount`. `TestReproducers/fix-remote-rename-drops-directory-lock` now moves it to another parent, and is expected to fail.

@@ -1,6 +1,6 @@
 # After `clients reset`, a program that has lost its lock goes on as if it had it
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -12,8 +12,9 @@
 Going by the caller of `flock` would miss a shell, for which `flock(1)` takes the lock and exits.
 
 A mount in a container [asks the host's procfs](asking-about-hidden-callers.md), and lets a change pass only if its caller cannot be one of them.
-Without that procfs it refuses all changes until the lock is let go, and logs why. A request then has only a user and a group, which daemons change after locking. So S15 and O8 cannot both hold there, and S15 wins.
 
-**Test** `TestAResetLetsNoProgramGoOnWithoutItsLock` and `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock`.
+**What is left** Without that procfs it refuses all changes until the lock is let go, and logs why. A request then has only a user and a group, which daemons change after locking. So S15 and O8 cannot both hold there, and S15 wins.
+
+**Test** `TestAResetLetsNoProgramGoOnWithoutItsLock` and `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock`. `TestAResetFreesAMountWithoutAnyProcfs` is expected to fail.
 
 **Cost** A process that only had the file open is refused too. Until the holder lets go, each change reads its caller's ancestors in procfs, and in a container a file for each of the host's threads.

@@ -71,6 +71,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
+	if attr.IsDir() && !attr.Node.ReadOnly() { // Its locks are on the node. A rename must not find one node under both its names.
+		r.table.FollowRename(at, attr.Node, func(n *node) bool { return n.canMove() && !isOwnThread(r.caller.Pid) && !r.systemCall().MayRename() })
+	}
 	if attr.IsDir() || attr.Node.ReadOnly() {
 		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil

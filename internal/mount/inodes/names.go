@@ -110,6 +110,30 @@ func (t *Table[N]) enterLocked(at Place[N], i *Inode[N]) *Dentry[N] {
 	return i.addName(at.Dir.inode(), at.Name)
 }
 
+// FollowRename has the next lookup of a free name give the node that a directory has open under another name in the same
+// parent. The kernel then renames its dentry, which unlike a move to another parent cannot fail. It calls mayFollow, without the lock, only if there is one.
+func (t *Table[N]) FollowRename(at Place[N], dir client.Node, mayFollow func(N) bool) {
+	for _, n := range t.OpenNodes(dir) {
+		i := n.inode()
+		isBeside := func() bool {
+			return at.latest() == nil && !i.moving && len(i.names) == 1 && i.names[0].dir == at.Dir.inode()
+		}
+		t.mu.Lock()
+		was := isBeside()
+		t.mu.Unlock()
+		if !was || !mayFollow(n) {
+			continue
+		}
+		t.mu.Lock()
+		if isBeside() && i.lookups > 0 {
+			i.names[0].detach()
+			i.names = nil
+			i.addName(at.Dir.inode(), at.Name)
+		}
+		t.mu.Unlock()
+	}
+}
+
 // Known returns the node that Enter would give, or nil if it would make one.
 func (t *Table[N]) Known(at Place[N], id client.Node) (n N) {
 	t.mu.Lock()

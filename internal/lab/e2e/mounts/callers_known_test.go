@@ -97,3 +97,13 @@ func TestAStatThatEndsInAnotherNamespacesMountIsNotContinued(t *testing.T) {
 		}
 	})
 }
+
+func TestAResetFreesAMountWithoutAnyProcfs(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.Bug(t, "lock-holder-goes-on-after-a-reset", func(t *testing.T) {
+		cluster, proc := startWithHostProc(t)
+		check(t, os.Remove(proc))
+		testResetBesideLockHolder(t, cluster)
+	})
+}

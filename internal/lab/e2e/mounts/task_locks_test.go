@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -25,4 +26,19 @@ func TestADirectorysLockHoldsBetweenTasks(t *testing.T) {
 	check(t, os.Rename(top+"/cache", top+"/old"))
 	second.do("touch inner/late || printf refused", "refused")
 	second.finish(125, "was moved")
+}
+
+func TestADirectorysLockOutlastsANewNameFromAnotherMount(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needProcfs(t)
+	labtest.NeedTool(t, "flock")
+	playAll(t, scenario{"rename", func(t *testing.T, d dirs) {
+		check(t, os.Mkdir(d.a+"/old", 0o755))
+		check(t, syscall.Flock(int(open(t, d.a+"/old", os.O_RDONLY).Fd()), syscall.LOCK_EX))
+		for _, names := range [][2]string{{"old", "new"}, {"new", "old"}} {
+			check(t, os.Rename(d.b+"/"+names[0], d.b+"/"+names[1]))
+			labtest.Shell(t, d.a, "[[ ! -e "+names[0]+" ]]; flock -n -E 0 "+names[1]+" false")
+		}
+	}})
 }

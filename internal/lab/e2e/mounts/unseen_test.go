@@ -35,9 +35,8 @@ func inLoneThread(call func()) {
 	})
 }
 
-func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
+// startWithHostProc returns the link by which its mount finds that.
+func startWithHostProc(t *testing.T) (*local.Cluster, string) {
 	needHostProc(t)
 	proc := t.TempDir() + "/proc"
 	check(t, os.Symlink("/proc", proc))
@@ -46,9 +45,12 @@ func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
 			cmd.Args = append(cmd.Args, "--host-proc", proc)
 		}
 	}})
-	testResetBesideLockHolder(t, cluster)
+	return cluster, proc
+}
 
-	dir := cluster.MountPath(0) // Without any procfs, it refuses everybody.
+// resetBlind removes that link, and resets the mount beside a lost lock.
+func resetBlind(t *testing.T, cluster *local.Cluster, proc string) *os.File {
+	dir := cluster.MountPath(0)
 	held := open(t, dir+"/pid", os.O_RDONLY)
 	check(t, errors.Join(os.Remove(proc), unix.Flock(int(held.Fd()), unix.LOCK_EX)))
 	fenceAll(t, cluster)
@@ -58,6 +60,16 @@ func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
 		}
 		return nil
 	})
+	return held
+}
+
+func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster, proc := startWithHostProc(t)
+	testResetBesideLockHolder(t, cluster)
+
+	dir, held := cluster.MountPath(0), resetBlind(t, cluster, proc)
 	wantErrno(t, os.Mkdir(dir+"/unlocked", 0o755), syscall.EIO)
 	_ = held.Close() // It reports the loss.
 	wantChanges(t, dir)
