@@ -28,6 +28,7 @@
 //	J number                   pb.RestoreTrace: one that has begun, or a directory that has left one
 //	d dir number               empty: that trace is of the directory's departure
 //	D sequence                 empty: a snapshot that no recovery may bring back (see pb.ShardStanding)
+//	N ino dir name             what an unaccepted recovery has taken away (see taken_names.go)
 //	R reign                    the Raft index at which it ended (see wire.Includes)
 //	T session                  empty: its term may be running (see term_list.go)
 //	v dir name                 pb.Vacancy: a file has lost that name lately
@@ -71,7 +72,7 @@ type keys struct {
 
 	secret, quotas, reported, traces, cut, ended, answers, claims kv.Key
 
-	reigns, dismissed, departed, terms, sums kv.Key
+	reigns, dismissed, departed, taken, terms, sums kv.Key
 
 	vacancies, vacancySlots kv.Key
 
@@ -152,7 +153,7 @@ func NewMachine(id realm.Shard) *Machine {
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
 		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'), digests: replica.Digests(p.Byte('H')),
 		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'), terms: p.Byte('T'), sums: p.Byte('z'),
-		vacancies: p.Byte('v'), vacancySlots: p.Byte('V'), reported: p.Byte('U'),
+		vacancies: p.Byte('v'), vacancySlots: p.Byte('V'), reported: p.Byte('U'), taken: p.Byte('N'),
 	}, ownFiles: ownFiles, commonFiles: commonFiles}
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/saved"
-	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -216,6 +215,9 @@ func (u *update) enterEra(start *pb.EraStart) {
 // mend applies an event. A shard that is lost skips it, since it was planned for other
 // records, and the next recovery will plan again.
 func (u *update) mend(mend *pb.ShardMend, time int64) {
+	if mend.ForgetTaken {
+		kv.DeleteUnder(u.state, u.keys.taken)
+	}
 	if realm.Shard(mend.Shard) != u.id {
 		return
 	} else if u.totals.Lost {
@@ -244,6 +246,9 @@ func (u *update) mend(mend *pb.ShardMend, time int64) {
 	}
 	for _, part := range mend.Parts {
 		if part.Time = time; u.hasInodesOf(part) {
+			if mend.Undoable {
+				u.noteTaken(part)
+			}
 			u.carryOut(0, part, nil)
 		}
 	}
@@ -324,13 +329,18 @@ func (m *Machine) tracesFrom(state pebble.Reader, first uint64) (page []*pb.Rest
 // survey needs no frozen state: while a shard is being mended, only the timeline's
 // events change what it lists.
 func (l *leader) survey(ctx context.Context, request *pb.SurveyRequest) (reply *pb.SurveyReply, err error) {
-	_, err = l.read(ctx, 0, func(r records.Reader) error {
-		totals := l.machine.totals
-		if totals.Lost || !totals.Mending {
-			return wire.Denied(syscall.ESTALE, "shard %d has lost metadata again", l.machine.id)
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	l.group.View(func(state pebble.Reader) {
+		switch m := l.machine; {
+		case m.totals.Lost || !m.totals.Mending:
+			err = wire.Denied(syscall.ESTALE, "shard %d has lost metadata again", m.id)
+		case request.Kind == pb.SurveyRequest_TAKEN_BEFORE, request.Kind == pb.SurveyRequest_TAKEN_NOW:
+			reply = m.surveyTaken(state, request)
+		default:
+			reply = m.records.Read(state).Survey(request, surveyStride, m.totals.StoppedRestore, m.hasTaken(state))
 		}
-		reply = r.Survey(request, surveyStride, totals.StoppedRestore)
-		return nil
 	})
 	return reply, err
 }

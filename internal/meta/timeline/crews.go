@@ -96,10 +96,7 @@ func (l *leader) tendCrews() {
 // mayGoBack reports whether a recovery is yet to be accepted. No seat changes hands until then: an operator may go
 // back to the disk that had it, and any node that remembered the newer roster would have that disk drop its data.
 func (l *leader) mayGoBack() (pending bool) {
-	l.group.View(func(pebble.Reader) {
-		recovery := l.machine.totals.Recovery
-		pending = recovery.GetPending() && !recovery.AwaitsBackup
-	})
+	l.group.View(func(pebble.Reader) { pending = l.machine.unaccepted() })
 	return pending
 }
 

@@ -181,11 +181,17 @@ func (u update) chore(chore *pb.Chore) any {
 		return &pb.Empty{}
 	}
 	for _, name := range chore.Expire {
-		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(name)).GetSchedule() == s.Id {
+		snapshot := kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(name))
+		if snapshot.GetSchedule() == s.Id && (!chore.SparesUnaccepted || u.mayExpire(snapshot)) {
 			u.recorded(pb.Deed_DELETE, nil, u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: chore.Dir, Name: name}))
 		}
 	}
 	return &pb.Empty{}
+}
+
+// mayExpire says no while better disks may yet show that the schedule was removed, or the snapshot held.
+func (m *Machine) mayExpire(snapshot *pb.Snapshot) bool {
+	return !m.unaccepted() || snapshot.Sequence > m.era()
 }
 
 // stepAside renames a schedule's new snapshot if somebody else has its name, which anybody can
@@ -262,7 +268,11 @@ type keeper struct{ *leader }
 func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Milestone) {
 	k.group.View(func(state pebble.Reader) {
 		for _, value := range kv.Under(state, snapshotKeys.Uint(dir)) {
-			snapshots = append(snapshots, kv.Decode[pb.Snapshot](value))
+			snapshot := kv.Decode[pb.Snapshot](value)
+			if !k.machine.mayExpire(snapshot) {
+				snapshot.Hold = &pb.Hold{} // So the clock does not ask in vain.
+			}
+			snapshots = append(snapshots, snapshot)
 		}
 		spread = k.machine.milestone(state, dir)
 	})
@@ -276,6 +286,8 @@ func (k keeper) Applied(ctx context.Context, snapshot *pb.Snapshot) bool {
 // Do leaves an expiry that must wait for readers to the background. A round takes one directory
 // at a time, so all the later ones would wait too.
 func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
+	// A whole recovery may pass between the choice of what expires and the command.
+	k.group.View(func(pebble.Reader) { chore.SparesUnaccepted = k.machine.level() >= level.Three })
 	commandOf := func(chore *pb.Chore) *pb.TimelineCommand {
 		return &pb.TimelineCommand{What: &pb.TimelineCommand_Chore{Chore: chore}}
 	}

@@ -65,6 +65,11 @@ func (m *Machine) era() uint64 { return m.totals.Recovery.GetEra() }
 
 func (m *Machine) recovering() bool { return m.totals.Recovery.GetStage() != pb.Recovery_OVER }
 
+// unaccepted reports whether an operator may still go back to other disks.
+func (m *Machine) unaccepted() bool {
+	return m.totals.Recovery.GetPending() && !m.totals.Recovery.AwaitsBackup
+}
+
 // continues reports whether the timeline has all that follows a shard's last event, and
 // that event is the timeline's own, as far as can be told.
 func (m *Machine) continues(state pebble.Reader, applied uint64, time int64) bool {
@@ -147,6 +152,9 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		}
 		recovery.Pending = recovery.Pending && step.KeepBackups && wire.LastBackup(u.totals.Backups) == nil
 		recovery.AwaitsBackup = recovery.Pending
+		if step.ForgetTaken {
+			u.mend(&pb.Mend{Shard: &pb.ShardMend{ForgetTaken: true}})
+		}
 	}
 	u.totals.Recovery = recovery
 	u.halted.Store(u.recovering())
@@ -422,6 +430,7 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 			job.Timeline.Postponed = append(job.Timeline.Postponed, kv.Decode[pb.Restore](value))
 		}
 		job.Timeline.Dismissed, job.Timeline.Schedules = dismissed(state), l.machine.totals.Schedules
+		job.Undoable = l.machine.level() >= level.Three
 	})
 	if err := job.Run(l.ctx); err != nil {
 		return err
@@ -509,6 +518,10 @@ func (l *leader) checkEra(milestone *pb.Milestone) (err error) {
 
 func (l *leader) acceptRecovery(ctx context.Context, request *pb.AcceptRecoveryRequest) (*pb.Recovery, error) {
 	step := &pb.RecoveryStep{What: &pb.RecoveryStep_Accept{Accept: request.Era}}
-	l.group.View(func(pebble.Reader) { step.KeepBackups = request.KeepBackups && l.machine.level() >= level.Three })
+	l.group.View(func(pebble.Reader) {
+		if l.machine.level() >= level.Three {
+			step.KeepBackups, step.ForgetTaken = request.KeepBackups, true
+		}
+	})
 	return l.proposeStep(ctx, step)
 }

@@ -486,15 +486,16 @@ func (x *SchedulesReply) GetMore() bool {
 // Chore is a schedule's work on one directory. It is ignored once the schedule
 // has been removed.
 type Chore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schedule      uint64                 `protobuf:"varint,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Take          []byte                 `protobuf:"bytes,3,opt,name=take,proto3" json:"take,omitempty"`                                        // The name of a new snapshot, if any.
-	Expire        [][]byte               `protobuf:"bytes,4,rep,name=expire,proto3" json:"expire,omitempty"`                                    // Those that are held, or not the schedule's, stay.
-	Successor     uint64                 `protobuf:"varint,5,opt,name=successor,proto3" json:"successor,omitempty"`                             // Nothing expires unless the snapshot with this sequence exists,
-	SuccessorName []byte                 `protobuf:"bytes,6,opt,name=successor_name,json=successorName,proto3" json:"successor_name,omitempty"` // under this name.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Schedule         uint64                 `protobuf:"varint,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Dir              uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Take             []byte                 `protobuf:"bytes,3,opt,name=take,proto3" json:"take,omitempty"`                                                    // The name of a new snapshot, if any.
+	Expire           [][]byte               `protobuf:"bytes,4,rep,name=expire,proto3" json:"expire,omitempty"`                                                // Those that are held, or not the schedule's, stay.
+	Successor        uint64                 `protobuf:"varint,5,opt,name=successor,proto3" json:"successor,omitempty"`                                         // Nothing expires unless the snapshot with this sequence exists,
+	SuccessorName    []byte                 `protobuf:"bytes,6,opt,name=successor_name,json=successorName,proto3" json:"successor_name,omitempty"`             // under this name.
+	SparesUnaccepted bool                   `protobuf:"varint,840,opt,name=spares_unaccepted,json=sparesUnaccepted,proto3" json:"spares_unaccepted,omitempty"` // Nor does one from before a recovery that is yet to be accepted. From level 3 on.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Chore) Reset() {
@@ -567,6 +568,13 @@ func (x *Chore) GetSuccessorName() []byte {
 		return x.SuccessorName
 	}
 	return nil
+}
+
+func (x *Chore) GetSparesUnaccepted() bool {
+	if x != nil {
+		return x.SparesUnaccepted
+	}
+	return false
 }
 
 // Catalog lists all snapshots by directory and name, a page at a time.
@@ -1440,14 +1448,15 @@ const file_keeping_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"U\n" +
 	"\x0eSchedulesReply\x12/\n" +
 	"\tschedules\x18\x01 \x03(\v2\x11.realmfs.ScheduleR\tschedules\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xa6\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xd4\x01\n" +
 	"\x05Chore\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\x04R\bschedule\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04take\x18\x03 \x01(\fR\x04take\x12\x16\n" +
 	"\x06expire\x18\x04 \x03(\fR\x06expire\x12\x1c\n" +
 	"\tsuccessor\x18\x05 \x01(\x04R\tsuccessor\x12%\n" +
-	"\x0esuccessor_name\x18\x06 \x01(\fR\rsuccessorName\"(\n" +
+	"\x0esuccessor_name\x18\x06 \x01(\fR\rsuccessorName\x12,\n" +
+	"\x11spares_unaccepted\x18\xc8\x06 \x01(\bR\x10sparesUnaccepted\"(\n" +
 	"\x0eCatalogRequest\x12\x16\n" +
 	"\x06resume\x18\x01 \x01(\fR\x06resume\"\xa9\x01\n" +
 	"\fCatalogReply\x123\n" +

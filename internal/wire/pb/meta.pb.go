@@ -31,6 +31,10 @@ const (
 	SurveyRequest_INODES    SurveyRequest_Kind = 1
 	SurveyRequest_TREE      SurveyRequest_Kind = 2
 	SurveyRequest_SNAPSHOTS SurveyRequest_Kind = 3
+	// From level 3 on. These give the entries that recoveries have taken away, each with the inode that has
+	// its name now. One without a name stands for the inode's link to the directory.
+	SurveyRequest_TAKEN_BEFORE SurveyRequest_Kind = 4 // In earlier eras.
+	SurveyRequest_TAKEN_NOW    SurveyRequest_Kind = 5 // In the present one.
 )
 
 // Enum value maps for SurveyRequest_Kind.
@@ -40,12 +44,16 @@ var (
 		1: "INODES",
 		2: "TREE",
 		3: "SNAPSHOTS",
+		4: "TAKEN_BEFORE",
+		5: "TAKEN_NOW",
 	}
 	SurveyRequest_Kind_value = map[string]int32{
-		"ENTRIES":   0,
-		"INODES":    1,
-		"TREE":      2,
-		"SNAPSHOTS": 3,
+		"ENTRIES":      0,
+		"INODES":       1,
+		"TREE":         2,
+		"SNAPSHOTS":    3,
+		"TAKEN_BEFORE": 4,
+		"TAKEN_NOW":    5,
 	}
 )
 
@@ -3588,6 +3596,7 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Untold
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
 	KeepBackups   bool                `protobuf:"varint,480,opt,name=keep_backups,json=keepBackups,proto3" json:"keep_backups,omitempty"` // With accept, as in the request.
+	ForgetTaken   bool                `protobuf:"varint,840,opt,name=forget_taken,json=forgetTaken,proto3" json:"forget_taken,omitempty"` // With accept, from level 3 on: see ShardMend.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3731,6 +3740,13 @@ func (x *RecoveryStep) GetUntold() *LogPoint {
 func (x *RecoveryStep) GetKeepBackups() bool {
 	if x != nil {
 		return x.KeepBackups
+	}
+	return false
+}
+
+func (x *RecoveryStep) GetForgetTaken() bool {
+	if x != nil {
+		return x.ForgetTaken
 	}
 	return false
 }
@@ -3989,9 +4005,11 @@ type ShardMend struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Moves         []*Decision_Move       `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
 	Parts         []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	Deleted       []uint64               `protobuf:"varint,4,rep,packed,name=deleted,proto3" json:"deleted,omitempty"` // Snapshots.
-	Snapshots     []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`     // New to the shard, or with another hold.
-	Made          *Inode                 `protobuf:"bytes,6,opt,name=made,proto3" json:"made,omitempty"`               // A directory that a part names. It is made first.
+	Deleted       []uint64               `protobuf:"varint,4,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`                       // Snapshots.
+	Snapshots     []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                           // New to the shard, or with another hold.
+	Made          *Inode                 `protobuf:"bytes,6,opt,name=made,proto3" json:"made,omitempty"`                                     // A directory that a part names. It is made first.
+	Undoable      bool                   `protobuf:"varint,840,opt,name=undoable,proto3" json:"undoable,omitempty"`                          // From level 3 on. The shard lists the entries and links that the parts take away.
+	ForgetTaken   bool                   `protobuf:"varint,841,opt,name=forget_taken,json=forgetTaken,proto3" json:"forget_taken,omitempty"` // It comes alone, and has every shard drop that list.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4066,6 +4084,20 @@ func (x *ShardMend) GetMade() *Inode {
 		return x.Made
 	}
 	return nil
+}
+
+func (x *ShardMend) GetUndoable() bool {
+	if x != nil {
+		return x.Undoable
+	}
+	return false
+}
+
+func (x *ShardMend) GetForgetTaken() bool {
+	if x != nil {
+		return x.ForgetTaken
+	}
+	return false
 }
 
 type StandingRequest struct {
@@ -6419,7 +6451,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\x9b\a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xbf\a\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -6432,7 +6464,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
 	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x12\"\n" +
-	"\fkeep_backups\x18\xe0\x03 \x01(\bR\vkeepBackups\x1a\xd1\x01\n" +
+	"\fkeep_backups\x18\xe0\x03 \x01(\bR\vkeepBackups\x12\"\n" +
+	"\fforget_taken\x18\xc8\x06 \x01(\bR\vforgetTaken\x1a\xd1\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
@@ -6463,14 +6496,16 @@ const file_meta_proto_rawDesc = "" +
 	"\aremains\x18\x06 \x03(\v2\x11.realmfs.SnapshotR\aremains\x12(\n" +
 	"\x05shard\x18\x03 \x01(\v2\x12.realmfs.ShardMendR\x05shard\x12#\n" +
 	"\rremoved_names\x18\x04 \x01(\x04R\fremovedNames\x12!\n" +
-	"\ffound_inodes\x18\x05 \x01(\x04R\vfoundInodes\"\xe3\x01\n" +
+	"\ffound_inodes\x18\x05 \x01(\x04R\vfoundInodes\"\xa4\x02\n" +
 	"\tShardMend\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x12#\n" +
 	"\x05parts\x18\x03 \x03(\v2\r.realmfs.PartR\x05parts\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x04R\adeleted\x12/\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\"\n" +
-	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\"\x84\x01\n" +
+	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\x12\x1b\n" +
+	"\bundoable\x18\xc8\x06 \x01(\bR\bundoable\x12\"\n" +
+	"\fforget_taken\x18\xc9\x06 \x01(\bR\vforgetTaken\"\x84\x01\n" +
 	"\x0fStandingRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12 \n" +
 	"\vtraces_from\x18\xca\x02 \x01(\x04R\n" +
@@ -6495,17 +6530,19 @@ const file_meta_proto_rawDesc = "" +
 	"\rnext_snapshot\x18\xd8\x03 \x01(\x04R\fnextSnapshot\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05levelB\t\n" +
 	"\a_intactB\x0e\n" +
-	"\f_settled_era\"\xbb\x01\n" +
+	"\f_settled_era\"\xdc\x01\n" +
 	"\rSurveyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.realmfs.SurveyRequest.KindR\x04kind\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resume\"8\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\"Y\n" +
 	"\x04Kind\x12\v\n" +
 	"\aENTRIES\x10\x00\x12\n" +
 	"\n" +
 	"\x06INODES\x10\x01\x12\b\n" +
 	"\x04TREE\x10\x02\x12\r\n" +
-	"\tSNAPSHOTS\x10\x03\"\xdd\x01\n" +
+	"\tSNAPSHOTS\x10\x03\x12\x10\n" +
+	"\fTAKEN_BEFORE\x10\x04\x12\r\n" +
+	"\tTAKEN_NOW\x10\x05\"\xdd\x01\n" +
 	"\vSurveyReply\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12&\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12*\n" +

@@ -19,7 +19,8 @@ const maxSurveyBytes = 1 << 20
 // A file's name and its link to the directory change in one command if both are on this
 // shard, so those pairs are left out. Only a rollback or a clone changes them apart. If
 // one of those was stopped, `thorough` looks for the names that it left without a link.
-func (r Reader) Survey(request *pb.SurveyRequest, limit int, thorough bool) *pb.SurveyReply {
+// No pair is left out of a file that is `wanted`.
+func (r Reader) Survey(request *pb.SurveyRequest, limit int, thorough bool, wanted func(ino uint64) bool) *pb.SurveyReply {
 	kinds := map[pb.SurveyRequest_Kind]byte{
 		pb.SurveyRequest_ENTRIES: byte(entryKind), pb.SurveyRequest_INODES: byte(inodeKind),
 		pb.SurveyRequest_TREE: byte(linkKind), pb.SurveyRequest_SNAPSHOTS: snapshotKeys,
@@ -36,12 +37,13 @@ func (r Reader) Survey(request *pb.SurveyRequest, limit int, thorough bool) *pb.
 		switch request.Kind {
 		case pb.SurveyRequest_ENTRIES:
 			dir, entry := id.UintAt(0), decode[pb.Entry](v)
-			if r.isShared(entry.Ino, dir) || thorough && !slices.Contains(r.Inode(realm.Ino(entry.Ino), realm.Live).GetParents(), dir) {
+			if r.isShared(entry.Ino, dir) || wanted(entry.Ino) ||
+				thorough && !slices.Contains(r.Inode(realm.Ino(entry.Ino), realm.Live).GetParents(), dir) {
 				entry.Name = bytes.Clone(id[8:])
 				reply.Entries = append(reply.Entries, &pb.Part_EntryEdit{Dir: dir, Entry: entry})
 			}
 		case pb.SurveyRequest_INODES:
-			if inode := r.surveyed(decode[pb.Inode](v)); inode != nil {
+			if inode := r.surveyed(decode[pb.Inode](v), wanted); inode != nil {
 				reply.Inodes = append(reply.Inodes, inode)
 			}
 		case pb.SurveyRequest_TREE:
@@ -78,10 +80,10 @@ func (r Reader) isShared(ino, dir uint64) bool {
 
 // surveyed returns what a survey lists of an inode, or nil. Parents that are not shared
 // appear as 0.
-func (r Reader) surveyed(inode *pb.Inode) *pb.Inode {
+func (r Reader) surveyed(inode *pb.Inode, wanted func(ino uint64) bool) *pb.Inode {
 	shared := len(inode.Parents) == 0
 	for i, parent := range inode.Parents {
-		if r.isShared(inode.Ino, parent) {
+		if r.isShared(inode.Ino, parent) || wanted(inode.Ino) {
 			shared = true
 		} else {
 			inode.Parents[i] = 0

@@ -177,6 +177,8 @@ func (j *Job) addAncestors(n *namespace, t *tally) {
 		}
 	}
 	for _, entries := range n.entries { // Of two names, the first is kept.
-		slices.SortFunc(entries, func(a, b *pb.Entry) int { return bytes.Compare(a.Name, b.Name) })
+		slices.SortFunc(entries, byName)
 	}
 }
+
+func byName(a, b *pb.Entry) int { return bytes.Compare(a.Name, b.Name) }

@@ -5,6 +5,7 @@
 // The names in directories decide, because they are what people saw:
 //   - A name whose inode is lost is removed.
 //   - An inode whose names are all lost gets one in a new directory that is closed to all but root.
+//   - Both are undone if better disks bring back what was lost (see returned.go).
 //   - The directory tree, in the timeline and in each shard, is made to follow the names.
 //   - Whatever is left of a snapshot stays, under another name if a part is lost (see remains.go).
 //
@@ -49,6 +50,8 @@ type Job struct {
 	Commit func(context.Context, *pb.Mend) error
 	// MayKeepRemains says what to wait for, if a shard might serve its older records as a part of remains.
 	MayKeepRemains func() error
+	// Undoable says that the shards can list what a recovery takes away (see returned.go).
+	Undoable bool
 }
 
 // Run returns once all changes are committed in the timeline.
@@ -61,12 +64,20 @@ func (j *Job) Run(ctx context.Context) error {
 }
 
 func (j *Job) mend(ctx context.Context, doubts *tally) error {
+	taken, err := j.taken(ctx, pb.SurveyRequest_TAKEN_BEFORE)
+	if err != nil {
+		return err
+	}
+	for _, half := range taken {
+		doubts.doubt(half.Dir)
+		doubts.doubt(half.Entry.Ino)
+	}
 	found, err := j.gather(ctx, doubts)
 	if err != nil {
 		return err
 	}
 	j.addAncestors(found, doubts)
-	plan := found.plan(j.Timeline.Era)
+	plan := found.plan(j.Timeline.Era, taken...)
 	held, err := j.heldSnapshots(ctx)
 	if err != nil {
 		return err
@@ -96,6 +107,7 @@ func (j *Job) mend(ctx context.Context, doubts *tally) error {
 		}
 	}
 	for _, edit := range plan.edits {
+		edit.Shard.Undoable = j.Undoable
 		if err := j.Commit(ctx, edit); err != nil {
 			return err
 		}

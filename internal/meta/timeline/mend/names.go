@@ -51,8 +51,9 @@ type plan struct {
 	matched map[uint64][]uint64 // By file, the parents for which a name has been found.
 }
 
-func (n *namespace) plan(era uint64) *plan {
+func (n *namespace) plan(era uint64, taken ...*pb.Part_EntryEdit) *plan {
 	p := &plan{namespace: n, era: era, placed: map[uint64]bool{root: true}, matched: map[uint64][]uint64{}}
+	p.putBack(taken)
 	p.walk(root)
 	inodes := slices.Sorted(maps.Keys(n.inodes))
 	p.findDirs(inodes)
@@ -73,7 +74,7 @@ func (p *plan) walk(top uint64) {
 		for _, entry := range p.entries[dir] {
 			switch inode := p.inodes[entry.Ino]; {
 			case inode == nil || p.placed[entry.Ino]:
-				p.removeName(dir, entry)
+				p.removeName(dir, entry).RemovedNames++
 			case realm.Ino(entry.Ino).IsDir():
 				p.place(inode, dir, entry.Name)
 				queue = append(queue, entry.Ino)
@@ -81,7 +82,7 @@ func (p *plan) walk(top uint64) {
 				p.matched[entry.Ino] = append(p.matched[entry.Ino], dir)
 				p.reaches = append(p.reaches, reach{dir, realm.Ino(entry.Ino).Shard()})
 			default: // The file has not heard of this name, so it has another.
-				p.removeName(dir, entry)
+				p.removeName(dir, entry).RemovedNames++
 			}
 		}
 	}
@@ -184,10 +185,14 @@ func (p *plan) makeAgain(ino uint64) {
 
 // addFoundName gives an inode a name there, which its number makes unique.
 func (p *plan) addFoundName(inode *pb.Inode) []byte {
-	name := fmt.Appendf(nil, "%s%d.%s", FoundPrefix, inode.Ino, inode.Name)
-	name = name[:min(len(name), realm.MaxName)]
+	name := foundName(inode.Ino, inode.Name)
 	p.addName(p.foundDir(), name, inode).FoundInodes++
 	return name
+}
+
+func foundName(ino uint64, last []byte) []byte {
+	name := fmt.Appendf(nil, "%s%d.%s", FoundPrefix, ino, last)
+	return name[:min(len(name), realm.MaxName)]
 }
 
 func (p *plan) addName(dir uint64, name []byte, inode *pb.Inode) *pb.Mend {
@@ -195,9 +200,9 @@ func (p *plan) addName(dir uint64, name []byte, inode *pb.Inode) *pb.Mend {
 	return p.edit(dir, &pb.Part{Entries: []*pb.Part_EntryEdit{{Dir: dir, Entry: entry}}})
 }
 
-func (p *plan) removeName(dir uint64, entry *pb.Entry) {
+func (p *plan) removeName(dir uint64, entry *pb.Entry) *pb.Mend {
 	edit := &pb.Part_EntryEdit{Dir: dir, Was: entry.Ino, Entry: &pb.Entry{Name: entry.Name}}
-	p.edit(dir, &pb.Part{Entries: []*pb.Part_EntryEdit{edit}}).RemovedNames++
+	return p.edit(dir, &pb.Part{Entries: []*pb.Part_EntryEdit{edit}})
 }
 
 func (p *plan) editLink(edit *pb.Part_LinkEdit) {
