@@ -89,12 +89,14 @@ func TestAScheduleOnOldDisksDeletesNoSnapshotThatWasKept(t *testing.T) {
 				shots := []string{"/shot0", "/shot1"} // One on each crew.
 				for _, shot := range shots {
 					must(errors.Join(render.FS().Mkdir(ctx, shot, 0o755), render.FS().WriteFile(ctx, shot+"/frame", []byte("approved"))))
+					dir, err := render.FS().Resolve(ctx, shot)
+					must(err)
+					_, err = render.AddSchedule(ctx, dir, client.Schedule{Every: 2 * time.Second, Last: 3})
+					must(err)
 				}
-				added, err := render.AddSchedule(ctx, client.Root, client.Schedule{Pattern: "shot*", Every: 2 * time.Second, Last: 3})
-				must(err)
 				time.Sleep(7 * time.Second)
 				old := c.backUp(0)
-				must(errors.Join(render.RemoveSchedule(ctx, added.ID), render.FS().Mkdir(ctx, "/later", 0o755)))
+				must(errors.Join(render.RemoveSchedule(ctx, 1), render.RemoveSchedule(ctx, 2), render.FS().Mkdir(ctx, "/later", 0o755)))
 				time.Sleep(5 * time.Second)
 				var kept []string
 				for _, shot := range shots {
@@ -113,7 +115,7 @@ func TestAScheduleOnOldDisksDeletesNoSnapshotThatWasKept(t *testing.T) {
 				for _, server := range others {
 					server.Start()
 				}
-				_, err = c.awaitRecovery(ctx)
+				_, err := c.awaitRecovery(ctx)
 				must(err)
 				time.Sleep(15 * time.Second)
 				right.startAll()

@@ -23,6 +23,7 @@ type memory struct {
 	position  uint64
 	eventTime int64
 	era       *uint64 // As in pb.ShardStanding.SettledEra.
+	beyond    bool    // It has applied events that the timeline lacks.
 }
 
 // hasDeleted is asked about a snapshot that another group has. An era skips positions, so one that is
@@ -31,7 +32,11 @@ func (m memory) hasDeleted(snapshot *pb.Snapshot, holder memory) bool {
 	if m.era == nil || m.snapshots[snapshot.Sequence] != nil || m.position < snapshot.Sequence || m.eventTime < snapshot.Created {
 		return false
 	}
-	return *m.era <= snapshot.Sequence || holder.era != nil && *holder.era == *m.era
+	sameEra := holder.era != nil && *holder.era == *m.era
+	if sameEra && holder.beyond && !m.beyond {
+		return false // The holder would have heard of it, unless it was done on old disks that had yet to be noticed.
+	}
+	return *m.era <= snapshot.Sequence || sameEra
 }
 
 // findDismissed returns the sequences of all snapshots that are known to have been deleted on purpose, and may still be on some disk.
@@ -49,6 +54,9 @@ func (l *leader) findDismissed(standings []*pb.ShardStanding) ([]uint64, error) 
 		}
 	}
 	l.group.View(func(state pebble.Reader) {
+		for i, m := range memories {
+			memories[i].beyond = m.position >= l.machine.totals.Forgotten && !l.machine.continues(state, m.position, m.eventTime)
+		}
 		memories = append(memories, l.machine.memory(state))
 		for _, holder := range memories {
 			for sequence, snapshot := range holder.snapshots {
@@ -81,7 +89,7 @@ func (m *Machine) memory(state pebble.Reader) memory {
 }
 
 func (l *leader) memoryOf(shard realm.Shard, standing *pb.ShardStanding) (memory, error) {
-	theirs := memory{map[uint64]*pb.Snapshot{}, standing.Position, standing.EventTime, standing.SettledEra}
+	theirs := memory{snapshots: map[uint64]*pb.Snapshot{}, position: standing.Position, eventTime: standing.EventTime, era: standing.SettledEra}
 	for first := uint64(1); first != 0; {
 		page, err := l.standingPage(shard, standing, &pb.StandingRequest{SnapshotsFrom: first})
 		if err != nil {
