@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/snapshot/compare"
 )
 
 // byMistake runs a crew on old disks, and then gives it its right ones back.
@@ -130,4 +131,46 @@ func TestAScheduleOnOldDisksDeletesNoSnapshotThatWasKept(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnInodeHasItsEntrysNameAfterARecoveryHasTornARename(t *testing.T) {
+	onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		fs := shot.render.FS()
+		must(errors.Join(err, frames(ctx, fs, "/shot/take/f", 2), fs.Rename(ctx, "/shot/take/f0", "/shot/f0", 0), fs.Rename(ctx, "/shot/take/f1", "/shot/f1", 0)))
+		old := c.backUp(crew)
+		must(errors.Join(fs.Rename(ctx, "/shot/f1", "/shot/f2", 0), fs.Rename(ctx, "/shot/f0", "/shot/f1", 0), fs.Rename(ctx, "/shot/take", "/shot/other", 0)))
+		must(old.restore(ctx))
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, c.acceptRecovery(ctx)))
+
+		entries, err := c.Connect("viewer").FS().ReadDir(ctx, "/shot")
+		if must(err); len(entries) < 3 {
+			t.Errorf("the shot has %v", entries)
+		}
+		for _, entry := range entries {
+			inode, err := compare.NewTree(c.Router, 0, 0).Inode(ctx, entry.Node.Ino)
+			if must(err); string(inode.Name) != entry.Name {
+				t.Errorf("diffs and rollbacks would take %s for %s", entry.Name, inode.Name)
+			}
+		}
+	})
+}
+
+func TestFsckPassesRemainsThatAShardHadTrimmed(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		fs := shot.render.FS()
+		must(errors.Join(err, fs.Mkdir(ctx, "/.snap/one", 0o755), fs.Mkdir(ctx, "/.snap/two", 0o755), shot.write(ctx, "frame", "later")))
+		old := c.backUp(0)
+		must(fs.Mkdir(ctx, "/later", 0o755))
+		right := c.backUp(0)
+		old.startAll()
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, c.Connect("janitor").FS().Rmdir(ctx, "/.snap/two")))
+		time.Sleep(5 * time.Second)
+		right.startAll()
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, c.acceptRecovery(ctx))) // That runs fsck.
+	})
 }

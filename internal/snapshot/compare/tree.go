@@ -236,6 +236,17 @@ func (t *Tree) name(ctx context.Context, dir uint64, at string, files []*pb.Inod
 		return t.visitAll(ctx, dir, at, visit)
 	}
 	for _, file := range files {
+		if realm.Ino(file.Ino).Shard() == realm.Ino(dir).Shard() {
+			continue
+		}
+		// Earlier releases' recoveries have left stored inodes with names that their directories lack.
+		if e, err := t.Find(ctx, dir, file.Name); err != nil {
+			return err
+		} else if e.Ino != file.Ino {
+			return t.visitAll(ctx, dir, at, visit)
+		}
+	}
+	for _, file := range files {
 		if err := visit(newEdge(dir, at, &pb.Entry{Name: file.Name, Ino: file.Ino, Type: file.Mode & syscall.S_IFMT})); err != nil {
 			return err
 		}

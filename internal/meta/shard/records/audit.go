@@ -69,7 +69,8 @@ func (a audit) checkFiling() {
 		if !slices.Contains(a.deleted, under) && a.holder(k, id, v, life.Within(realm.Span{Born: under - 1, Died: under})) != under {
 			a.problem("record %x is filed under snapshot %d, which does not hold it", oldKey, under)
 		}
-		if newest := a.holder(k, id, v, life); newest > under && (k == linkKind || k == inodeKind && newest > a.reach(under)) {
+		// Remains may have come back after this shard had trimmed them. No diff starts from those.
+		if newest := a.holder(k, id, v, life); newest > under && !a.isRemains(newest) && (k == linkKind || k == inodeKind && newest > a.reach(under)) {
 			a.problem("record %x is filed under snapshot %d, out of reach of its holder %d", oldKey, under, newest)
 		}
 	}

@@ -25,7 +25,7 @@ const (
 	tallyProbes = 4
 )
 
-// claim is what one record says of an inode. The name is empty where the record does not have it.
+// claim is what one record says of an inode.
 type claim struct {
 	ino, parent uint64
 	name        string
@@ -100,7 +100,7 @@ func (j *Job) tallyEntries(t *tally, entries []*pb.Part_EntryEdit) {
 			dir = j.Timeline.Dir(named.Dir)
 		}
 		ino, name := named.Entry.Ino, named.Entry.Name
-		t.expect(claim{ino: ino, parent: named.Dir})
+		t.expect(claim{ino: ino, parent: named.Dir, name: string(name)})
 		if realm.Ino(ino).IsDir() {
 			t.expect(claim{ino, named.Dir, string(name), realm.Timeline})
 			for shard := range j.shards {
@@ -116,6 +116,7 @@ func (j *Job) tallyEntries(t *tally, entries []*pb.Part_EntryEdit) {
 	}
 }
 
+// tallyInodes leaves in doubt a file that has any other name than the one in its inode.
 func tallyInodes(t *tally, inodes []*pb.Inode) {
 	for _, inode := range inodes {
 		if len(inode.Parents) == 0 {
@@ -123,7 +124,7 @@ func tallyInodes(t *tally, inodes []*pb.Inode) {
 		}
 		for _, parent := range inode.Parents {
 			if parent != 0 {
-				t.find(claim{ino: inode.Ino, parent: parent})
+				t.find(claim{ino: inode.Ino, parent: parent, name: string(inode.Name)})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package mend
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -49,10 +50,11 @@ type plan struct {
 
 	placed  map[uint64]bool     // The root, and the directories in the tree.
 	matched map[uint64][]uint64 // By file, the parents for which a name has been found.
+	newest  map[uint64][]byte   // By file, a name in its last parent: the one in its inode, if that is there.
 }
 
 func (n *namespace) plan(era uint64, taken ...*pb.Part_EntryEdit) *plan {
-	p := &plan{namespace: n, era: era, placed: map[uint64]bool{root: true}, matched: map[uint64][]uint64{}}
+	p := &plan{namespace: n, era: era, placed: map[uint64]bool{root: true}, matched: map[uint64][]uint64{}, newest: map[uint64][]byte{}}
 	p.putBack(taken)
 	p.walk(root)
 	inodes := slices.Sorted(maps.Keys(n.inodes))
@@ -81,6 +83,9 @@ func (p *plan) walk(top uint64) {
 			case count(inode.Parents, dir) > count(p.matched[entry.Ino], dir):
 				p.matched[entry.Ino] = append(p.matched[entry.Ino], dir)
 				p.reaches = append(p.reaches, reach{dir, realm.Ino(entry.Ino).Shard()})
+				if dir == inode.Parents[len(inode.Parents)-1] && (p.newest[entry.Ino] == nil || bytes.Equal(entry.Name, inode.Name)) {
+					p.newest[entry.Ino] = entry.Name
+				}
 			default: // The file has not heard of this name, so it has another.
 				p.removeName(dir, entry).RemovedNames++
 			}
@@ -103,6 +108,8 @@ func (p *plan) place(dir *pb.Inode, parent uint64, name []byte) {
 	p.tree = append(p.tree, &pb.Decision_Move{Dir: dir.Ino, Parent: parent, Name: name})
 	if !slices.Contains(dir.Parents, parent) {
 		p.editLink(&pb.Part_LinkEdit{Ino: dir.Ino, To: parent, Name: name})
+	} else if len(dir.Parents) == 1 {
+		p.mendName(dir, name)
 	}
 	for _, other := range dir.Parents {
 		if other != parent {
@@ -141,6 +148,9 @@ func (p *plan) mendLinks(file *pb.Inode) {
 		i := slices.Index(nameless, parent)
 		nameless = slices.Delete(nameless, i, i+1)
 	}
+	if len(nameless) == 0 && p.newest[file.Ino] != nil {
+		p.mendName(file, p.newest[file.Ino])
+	}
 	var name []byte
 	if len(nameless) == len(file.Parents) {
 		// The new link comes first, or the file would be an orphan for a moment, and be reaped.
@@ -150,6 +160,13 @@ func (p *plan) mendLinks(file *pb.Inode) {
 	}
 	for _, parent := range nameless {
 		p.editLink(&pb.Part_LinkEdit{Ino: file.Ino, From: parent, Name: name})
+	}
+}
+
+// mendName corrects the name that an inode has of its last link, by which diffs and rollbacks go.
+func (p *plan) mendName(inode *pb.Inode, name []byte) {
+	if dir := inode.Parents[len(inode.Parents)-1]; len(inode.Name) > 0 && !bytes.Equal(inode.Name, name) {
+		p.editLink(&pb.Part_LinkEdit{Ino: inode.Ino, From: dir, To: dir, Name: name})
 	}
 }
 

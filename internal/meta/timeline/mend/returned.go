@@ -100,7 +100,7 @@ func (r reunion) putLinkBack(dir uint64, file *pb.Inode) {
 		if i >= count(file.Parents, dir) {
 			r.dropFoundNames(file.Ino)
 			r.editLink(&pb.Part_LinkEdit{Ino: file.Ino, To: dir, Name: []byte(at.name)})
-			file.Parents = append(file.Parents, dir)
+			file.Parents, file.Name = append(file.Parents, dir), []byte(at.name)
 		}
 	}
 }
