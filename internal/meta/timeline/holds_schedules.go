@@ -274,7 +274,7 @@ func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Mileston
 			}
 			snapshots = append(snapshots, snapshot)
 		}
-		spread = k.machine.milestone(state, dir)
+		spread = &pb.Milestone{Position: k.machine.totals.Position, Shards: k.machine.presentShards(state, dir)}
 	})
 	return snapshots, spread
 }
