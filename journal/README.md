@@ -715,6 +715,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A backup kept the wrong records of one follower](bug-operator-backup-keeps-a-followers-wrong-records.md) | Fixed |
 | [A recovery that was forced beside a restored meta became a restore, and set the sound disks aside](bug-operator-forced-recovery-beside-a-restored-meta.md) | Fixed |
 | [A removed store that turned up with given-up data was refused, and told to empty itself](bug-operator-given-up-store-returns-and-is-told-to-empty-itself.md) | Fixed |
+| [A schedule on an old disk deleted snapshots before the recovery was accepted](bug-operator-old-schedule-deletes-kept-snapshots.md) | Fixed |
+| [With the right disks back, new shows stayed in lost+found](bug-operator-right-disks-leave-shows-in-lost-and-found.md) | Fixed |
+| [After a recovery, a rollback overwrote the wrong file](bug-operator-rollback-after-recovery-hits-wrong-file.md) | Fixed |
+| [A recovery was accepted while a forgotten stripe's parity was down, and a file was lost](bug-operator-accept-passes-while-parity-is-down.md) | Fixed |
+| [fsck failed for remains that a shard had trimmed](bug-operator-fsck-fails-for-returned-remains.md) | Fixed |
 | [A flipped bit in an archive file's footer crashed the leader](bug-operator-one-bit-in-the-archive-crashes-the-leader.md) | Fixed |
 | [An outvoted meta left a lagging one behind, and their group stopped](bug-operator-outvoted-meta-stalls-a-lagging-one.md) | Fixed |
 | [A restore undid a revocation after stores had been added](bug-operator-revocation-undone-after-stores-were-added.md) | Fixed |

@@ -47,7 +47,7 @@ func (f *fsck) checkCrossings(ctx context.Context, header *pb.Header) error {
 				f.problem("in snapshot %d, entry %q of directory %d names inode %d, which is gone or does not know of it",
 					crossing.Snapshot, crossing.Entry.Name, crossing.Dir, crossing.Entry.Ino)
 			case broken:
-				f.problem("entry %q of directory %d names inode %d, which is gone or does not know of it",
+				f.problem("entry %q of directory %d names inode %d, which is gone or does not know of it; if it can be read, rename it and rename it back",
 					crossing.Entry.Name, crossing.Dir, crossing.Entry.Ino)
 			}
 		}
@@ -66,7 +66,8 @@ func (f *fsck) isBroken(ctx context.Context, crossing *pb.CrossingsReply_Crossin
 	if errors.Is(err, syscall.ENOENT) {
 		return false, nil // The snapshot has been deleted.
 	}
-	if err != nil || slices.Contains(inode.GetParents(), crossing.Dir) {
+	misnamed := crossing.Snapshot == 0 && len(inode.GetParents()) == 1 && len(inode.Name) > 0 && !slices.Equal(inode.Name, crossing.Entry.Name)
+	if err != nil || slices.Contains(inode.GetParents(), crossing.Dir) && !misnamed {
 		return false, err
 	}
 	if crossing.Snapshot != 0 {

@@ -37,13 +37,18 @@ func awaitSpares(ctx context.Context, router *wire.Router) (left uint64, _ error
 // awaitDecoding comes before a recovery is accepted, since the stores then let go of the parity of forgotten stripes.
 // It does not insist on the other spares, which stay, and may need the room that accepting frees.
 func awaitDecoding(ctx context.Context, router *wire.Router, cluster *pb.MapChange) error {
-	if left, err := awaitSpares(ctx, router); err != nil || left == 0 {
+	if _, err := awaitSpares(ctx, router); err != nil {
 		return err
 	}
 	_, statuses := askStores(ctx, router, cluster)
 	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s.GetUndecodedStripes() > 0 }) {
 		return errors.New("the recovery is not accepted, since some data has yet to be decoded from stripes that it has forgotten: " +
 			"start the stores that are down or remove them, or add stores if the cluster is full, and then run this again")
+	}
+	// Only the stores of a stripe's parity can tell that its other pieces are needed.
+	if slices.Contains(statuses, nil) && slices.ContainsFunc(statuses, hasPieces) {
+		return errors.New("the recovery is not accepted, since a store that does not answer may have the parity of stripes that it has forgotten: " +
+			"start the stores that are down or remove them, and then run this again")
 	}
 	return nil
 }

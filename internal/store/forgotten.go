@@ -39,7 +39,7 @@ func (s *store) settleDescription(ctx context.Context, id engine.ID) (settled bo
 	if !judged {
 		return false
 	}
-	forgotten, owing := &forgottenStripe{store: s, Stripe: stripe}, false
+	forgotten, owing := &forgottenStripe{store: s, Stripe: stripe, successors: successors}, false
 	settled = true
 	for slot, successor := range successors {
 		if successor != nil {
@@ -75,8 +75,9 @@ func (s *store) successorsOf(ctx context.Context, stripe *pb.Stripe) (successors
 type forgottenStripe struct {
 	*store
 	*pb.Stripe
-	pieces   [][]byte // By slot.
-	failures []error  // Likewise.
+	pieces     [][]byte      // By slot.
+	failures   []error       // Likewise,
+	successors []*pb.Version // as are these.
 }
 
 // settle reports whether a version needs no more of this stripe, and else whether it has yet to be decoded.
@@ -98,7 +99,7 @@ func (f *forgottenStripe) settle(ctx context.Context, slot int, successor *pb.Ve
 	return supplied && f.isProtected(ctx, successor), decoded && !supplied
 }
 
-// piece asks every store, since the map may have forgotten the stripe's set too. It also finds what is in the trash.
+// piece also finds one that its store has handed over and dropped.
 func (f *forgottenStripe) piece(ctx context.Context, slot int) ([]byte, error) {
 	if f.pieces == nil {
 		columns := placement.WidthOf(f.Stripe).Columns()
@@ -107,7 +108,19 @@ func (f *forgottenStripe) piece(ctx context.Context, slot int) ([]byte, error) {
 	if f.pieces[slot] != nil || f.failures[slot] != nil {
 		return f.pieces[slot], f.failures[slot]
 	}
-	id := idOf(placement.Piece(f.Stripe, slot))
+	data, err := f.readAs(ctx, slot, idOf(placement.Piece(f.Stripe, slot)))
+	if err != nil && slot < len(f.successors) && f.successors[slot] != nil {
+		failure := err
+		if data, err = f.readAs(ctx, slot, idOf(f.successors[slot])); err != nil {
+			err = graver(failure, err)
+		}
+	}
+	f.pieces[slot], f.failures[slot] = data, err
+	return data, err
+}
+
+// readAs asks every store, since the map may have forgotten the stripe's set too. It also finds what is in the trash.
+func (f *forgottenStripe) readAs(ctx context.Context, slot int, id engine.ID) ([]byte, error) {
 	peers := f.peers(id.Group)
 	for _, other := range f.ledger.currentMap().Present() {
 		if other.Id != f.id && !slices.ContainsFunc(peers, func(peer *pb.Store) bool { return peer.Id == other.Id }) {
@@ -115,13 +128,12 @@ func (f *forgottenStripe) piece(ctx context.Context, slot int) ([]byte, error) {
 		}
 	}
 	c, err := f.readWholeFrom(ctx, &f.repairDownloads, id, peers, 0)
-	if err == nil && erasure.Check(f.Stripe, slot, c.whole.Data) != nil {
-		err = errSourceless
+	if err != nil {
+		return nil, err
+	} else if erasure.Check(f.Stripe, slot, c.whole.Data) != nil {
+		return nil, errSourceless
 	}
-	if f.failures[slot] = err; err == nil {
-		f.pieces[slot] = c.whole.Data
-	}
-	return f.pieces[slot], err
+	return c.whole.Data, nil
 }
 
 func (f *forgottenStripe) decode(ctx context.Context, wanted int) ([]byte, error) {

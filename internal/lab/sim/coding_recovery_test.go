@@ -13,6 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -249,6 +250,46 @@ func TestARecoveryIsNotAcceptedWhileStoresThatAreOutHaveItsPieces(t *testing.T) 
 			if s.must(s.acceptRecovery(s.ctx)); back {
 				s.checkFiles()
 			}
+		})
+	}
+}
+
+// A recovery can forget stores too, and accept-recovery cannot wait for those. So the second case goes past its refusal.
+func TestAForgottenStripeWhoseParityIsDownLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, accepted := range []bool{false, true} {
+		withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
+			s.fill("/a", 3, 5000, 5001)
+			s.atRest()
+			old := s.backUp(0)
+			s.code()
+			time.Sleep(time.Minute)
+			holding := map[uint64][]*Server{} // Parity comes with a description.
+			for _, store := range s.atRest().Stores {
+				i := slices.Index(Names(s.Stores), strings.TrimSuffix(store.Address, ":7200"))
+				holding[store.Versions] = append(holding[store.Versions], s.Stores[i])
+			}
+			if len(holding[1]) != 3 || len(holding[2]) != 2 {
+				s.t.Fatalf("the files are not in one stripe: %v", holding)
+			}
+			stopAll(slices.Concat(s.Metas, holding[2]))
+			wipeAll(holding[1][0])
+			s.must(old.restore(s.ctx))
+			time.Sleep(2 * time.Minute)
+			recovery, err := s.status(s.ctx)
+			if s.must(err); accepted {
+				_, err = wire.AcceptRecovery.Ask(s.ctx, s.Router, realm.Timeline, &pb.AcceptRecoveryRequest{Era: recovery.Recovery.Era})
+				s.must(err)
+				time.Sleep(2 * time.Minute)
+			} else if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "not accepted") {
+				s.t.Errorf("accepting the recovery gives %v", err)
+			}
+			for _, store := range holding[2] {
+				store.Start()
+			}
+			time.Sleep(30 * time.Second)
+			s.must(s.acceptRecovery(s.ctx))
+			s.checkFiles()
 		})
 	}
 }
