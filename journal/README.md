@@ -331,7 +331,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
-| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Open |
+| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -466,7 +466,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Open |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
-| [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Open |
+| [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|

@@ -1,6 +1,6 @@
 # A repeated rollback puts old copies where later saves were
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the recovery's fixes (a model).
 
@@ -8,8 +8,13 @@
 
 **Cause** The mend moves the nameless copy to `/lost+found.ERA` before the repeat, which compares only its target, and so makes a second copy.
 
-**Fix** None yet. We had the repeat search that directory for changed copies, and set the target aside if it found one. That took the shot's path away and still left the save where it was, and `TestARecoveryRepeatsAHalfDoneRollback` demands the path. So it was undone. The repeat should give the copy its name back, which needs a record of each copy's original.
+**Fix** After the repeat, each copy that has lost its name takes the place of its twin (`internal/meta/timeline/mend/kept_copies.go`). What it had on the other crew comes out of that twin, at any depth. No new record is needed, since a copy's tag gives its original's.
 
-**Test** `TestASaveInACopyThatHasLostItsNameKeepsItsPath` in `internal/lab/sim`, which is expected to fail.
+We first had the repeat set the target aside if it found a changed copy. That took the shot's path away and still left the save where it was, so it was undone.
 
-**Cost** None.
+The right disks would then have had the shot set aside, since the crews' parts are of different tries. That no longer ties them, as long as each name between them is there.
+
+**Test** `TestASaveInACopyThatHasLostItsNameKeepsItsPath` and `TestSavesKeepTheirPathsAtEveryDepthOfARepeatedRollback` in `internal/lab/sim`, which failed without the fix.
+
+**Cost** The recovery reads all names again for each level at which the crews alternate. A twin that is a directory stays as `/lost+found.ERA/replaced.INODE.NAME`.
+An inode from a release that drew no tags cannot be matched, so its copy stays in `/lost+found.ERA`.

@@ -42,8 +42,7 @@ To keep more takes another copy of the metadata, which is what a larger crew or 
 A hold that was released in the lost time may come back. So may a deleted snapshot, as remains with files that give EIO, if the old disks are from before an earlier recovery.
 Each group keeps for good the sequence of every snapshot that a recovery found deleted. `status` goes through the names of all snapshots until the recovery is accepted.
 
-**What is left** A lost directory [shows its older names](bug-remains-show-older-directories.md).
-If a timeline on old disks gives a sequence to a second snapshot before it is noticed, only the first is kept.
+**What is left** If a timeline on old disks gives a sequence to a second snapshot before it is noticed, only the first is kept.
 
 **Its tester** found five bugs, four of them made by this fix: the journal's `bug-fix-*remains*`. In 12 random runs with old and then right disks, whole snapshots never changed, remains became whole again, and no deleted snapshot came back.
 It also found that the torture had become less strict, since its load hid all remains from the judge. The judge now allows only those of a snapshot that was unconfirmed at a forced recovery, and has not been deleted.

@@ -1,6 +1,6 @@
 # The remains of a snapshot show directories that it never had
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -11,6 +11,9 @@ If it had been given to another directory, it leads to the one that had it befor
 
 **Cause** A shard that has lost its part shows its older subdirectories, since they are the way to what other shards have kept.
 
-**Fix** None yet. Hiding them would cut off kept files whose directories are no longer live. A subdirectory's own record could vouch for its name where its shard has kept its part, and the others could be shown under marked names.
+**Fix** Every shard that has kept its part has the snapshot's whole tree of directories. The lost shard asks one of them, and shows none of its own entries (`internal/meta/shard/remains.go`). So a subdirectory has the name that it had in the snapshot, even one that was given in the lost time.
+Hiding them all would have cut off kept files whose directories are no longer live.
 
-**Test** `TestRemainsHaveNoDirectoryThatTheSnapshotLacked` in `internal/lab/sim`.
+**Test** `TestRemainsHaveNoDirectoryThatTheSnapshotLacked` in `internal/lab/sim`, which failed without the fix. `TestRecoveries` now allows no surplus directory either.
+
+**Cost** A lost directory waits for that other shard. The first look reads all of that shard's tree, and the leader keeps the last such snapshot's subdirectories in memory.

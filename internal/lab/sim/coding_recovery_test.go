@@ -280,7 +280,10 @@ func TestAForgottenStripeWhoseParityIsDownLosesNothing(t *testing.T) {
 			if s.must(err); accepted {
 				_, err = wire.AcceptRecovery.Ask(s.ctx, s.Router, realm.Timeline, &pb.AcceptRecoveryRequest{Era: recovery.Recovery.Era})
 				s.must(err)
-				time.Sleep(2 * time.Minute)
+				for _, store := range holding[1][1:] { // That empties its trash, which would otherwise take a week.
+					time.Sleep(time.Minute)
+					wipeAll(store)
+				}
 			} else if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "not accepted") {
 				s.t.Errorf("accepting the recovery gives %v", err)
 			}

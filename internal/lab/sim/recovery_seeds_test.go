@@ -325,12 +325,10 @@ func (s *studio) checkRemains(ctx context.Context, c *client.Client, top client.
 	return nil
 }
 
-// checkRemainingNames demands that a listing has no file that the snapshot lacked, and ends well only if it is exact.
-// TestRemainsHaveNoDirectoryThatTheSnapshotLacked has the directories of one that ends in an error.
+// checkRemainingNames demands that a listing has no name that the snapshot lacked, and ends well only if it is exact.
 func (s *studio) checkRemainingNames(ctx context.Context, c *client.Client, dir client.Node, at string) error {
 	left := maps.Clone(s.shown[dir.Snapshot])
 	maps.DeleteFunc(left, func(p, _ string) bool { return p == at || path.Dir(p) != at })
-	var extra []string
 	for after, more := "", true; more; {
 		page, err := c.List(ctx, dir, after, 0, false)
 		if err != nil {
@@ -338,18 +336,16 @@ func (s *studio) checkRemainingNames(ctx context.Context, c *client.Client, dir 
 		}
 		for _, entry := range page.Entries {
 			p := path.Join(at, entry.Name)
-			if _, ok := left[p]; !ok && !entry.Node.IsDir() {
+			if _, ok := left[p]; !ok {
 				return fmt.Errorf("it lists %s", p)
-			} else if !ok {
-				extra = append(extra, p)
 			}
 			delete(left, p)
 			after = entry.Name
 		}
 		more = page.More
 	}
-	if len(left)+len(extra) > 0 {
-		return fmt.Errorf("its listing ends without %v, and with %v", left, extra)
+	if len(left) > 0 {
+		return fmt.Errorf("its listing ends without %v", left)
 	}
 	return nil
 }

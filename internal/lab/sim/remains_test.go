@@ -11,7 +11,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -261,24 +260,22 @@ func TestRemainsGiveNoFileUnderANameThatIsLost(t *testing.T) {
 }
 
 func TestRemainsHaveNoDirectoryThatTheSnapshotLacked(t *testing.T) {
-	known.Bug(t, "remains-show-older-directories", func(t *testing.T) {
-		onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
-			shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
-			must(err)
-			lost := shot.dirOnCrew(crew)
-			must(shot.render.FS().Mkdir(ctx, lost+"/rejected", 0o755))
-			old := c.backUp(crew)
-			must(shot.render.FS().Rmdir(ctx, lost+"/rejected"))
-			delivery := shot.deliver(ctx, must)
-			must(old.restore(ctx))
-			_, err = c.awaitRecovery(ctx)
-			must(err)
+	onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		lost := shot.dirOnCrew(crew)
+		must(shot.render.FS().Mkdir(ctx, lost+"/rejected", 0o755))
+		old := c.backUp(crew)
+		must(shot.render.FS().Rmdir(ctx, lost+"/rejected"))
+		delivery := shot.deliver(ctx, must)
+		must(old.restore(ctx))
+		_, err = c.awaitRecovery(ctx)
+		must(err)
 
-			viewer := c.Connect("viewer")
-			rest := remainsOf(ctx, viewer, "/shot", delivery, must)
-			if _, err := viewer.FS().Resolve(ctx, lost+"/.snap/"+inherited(shot, crew, rest)+"/rejected"); err == nil {
-				t.Error("the remains have a directory that was removed before the snapshot")
-			}
-		})
+		viewer := c.Connect("viewer")
+		rest := remainsOf(ctx, viewer, "/shot", delivery, must)
+		if _, err := viewer.FS().Resolve(ctx, lost+"/.snap/"+inherited(shot, crew, rest)+"/rejected"); err == nil {
+			t.Error("the remains have a directory that was removed before the snapshot")
+		}
 	})
 }

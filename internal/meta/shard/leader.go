@@ -42,6 +42,7 @@ type leader struct {
 	position   watermark // The shard has applied at least this.
 	warrants   atomic.Pointer[warrant.Key]
 	sealed     atomic.Pointer[pb.LogPoint] // The last that was handed out.
+	lostTree   atomic.Pointer[lostTree]
 	tries      atomic.Uint64
 	sourceless atomic.Pointer[time.Time] // When a store last said that some version has no copy.
 	drivers    turns[laneID]

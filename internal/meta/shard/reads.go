@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"syscall"
@@ -155,7 +156,7 @@ func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, er
 		return nil, wire.Refused(syscall.EINVAL)
 	}
 	entry := r.Entry(dir, place.Name, at)
-	if !realm.Ino(entry.GetIno()).IsDir() && isLostPart(r, dir, at) {
+	if isLostPart(r, dir, at) {
 		return nil, errLostPart
 	} else if entry == nil && r.Inode(dir, at).GetLinks() == 0 {
 		return nil, wire.Refused(syscall.ENOENT)
@@ -210,10 +211,12 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		return request.Header.Session != 0 && bytes.Equal(name, request.Place.GetName())
 	}
 	var g grants
+	var inLostDir bool
 	reply.Position, err = l.readInTurn(ctx, dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		reply.Crowded = l.readers.isLarge(dir)
 		if reply.Entry, err = s.lookup(request.Place, at); err != nil {
+			inLostDir = errors.Is(err, errLostPart)
 			return err
 		}
 		g = l.beginGrants(request.Header, at)
@@ -239,6 +242,9 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		reply.Objects = objects(r, reply.Inode, 0, count, at)
 		return l.guests.pin(ctx, request.Header, ino, at)
 	})
+	if inLostDir {
+		return l.lookupLost(ctx, request)
+	}
 	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()
 	l.permit(ctx, reply.Objects)
 	l.permitPages(ctx, reply.Listings...)
@@ -299,6 +305,9 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 		}
 		g = l.beginGrants(request.Header, at)
 		leased, reply.Partial = g.dir(s, reply.Dir), isLostPart(r, dir, at)
+		if reply.Partial {
+			return nil
+		}
 		if s.hasDir(dir, at) {
 			resume = r.List(dir, request.After, at, limit, reply)
 		} else {
@@ -311,11 +320,7 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 		err = l.listOn(ctx, request, resume, limit, reply)
 	}
 	if err == nil && reply.Partial {
-		var after []byte
-		if after, err = leaveOpen(request, reply); err == nil && len(reply.Entries) == 0 {
-			request.After = after
-			return l.list(ctx, request)
-		}
+		err = l.listLost(ctx, request, limit, reply)
 	}
 	if err == nil && (request.Inodes || leased) {
 		err = l.addInodes(ctx, request, g, reply)

@@ -329,6 +329,9 @@ func (m *Machine) tracesFrom(state pebble.Reader, first uint64) (page []*pb.Rest
 // survey needs no frozen state: while a shard is being mended, only the timeline's
 // events change what it lists.
 func (l *leader) survey(ctx context.Context, request *pb.SurveyRequest) (reply *pb.SurveyReply, err error) {
+	if request.Snapshot != 0 {
+		return l.surveyRemains(request)
+	}
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}

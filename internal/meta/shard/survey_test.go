@@ -27,7 +27,7 @@ func TestEveryPageOfASurveyFitsInAMessage(t *testing.T) {
 
 	request, listed := &pb.SurveyRequest{Kind: pb.SurveyRequest_INODES}, 0
 	for more := true; more; more = len(request.Resume) > 0 {
-		page := m.records.Read(state).Survey(request, surveyStride, false)
+		page := m.records.Read(state).Survey(request, surveyStride, false, m.hasTaken(state))
 		if size := proto.Size(page); size > wire.MaxMessage {
 			t.Fatalf("a page has %d bytes", size)
 		}

@@ -4497,7 +4497,8 @@ type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Kind          SurveyRequest_Kind     `protobuf:"varint,2,opt,name=kind,proto3,enum=realmfs.SurveyRequest_Kind" json:"kind,omitempty"`
-	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // From the last reply.
+	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`        // From the last reply.
+	Snapshot      uint64                 `protobuf:"varint,840,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // With TREE: remains in which the shard has its part, instead of the live tree.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4553,10 +4554,17 @@ func (x *SurveyRequest) GetResume() []byte {
 	return nil
 }
 
+func (x *SurveyRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
 type SurveyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // Without `was`.
-	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names and parents only.
+	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names, parents and tags only.
 	Tree          []*Decision_Move       `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Resume        []byte                 `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
@@ -6831,11 +6839,12 @@ const file_meta_proto_rawDesc = "" +
 	"\rnext_snapshot\x18\xd8\x03 \x01(\x04R\fnextSnapshot\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05levelB\t\n" +
 	"\a_intactB\x0e\n" +
-	"\f_settled_era\"\xdc\x01\n" +
+	"\f_settled_era\"\xf9\x01\n" +
 	"\rSurveyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.realmfs.SurveyRequest.KindR\x04kind\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resume\"Y\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x1b\n" +
+	"\bsnapshot\x18\xc8\x06 \x01(\x04R\bsnapshot\"Y\n" +
 	"\x04Kind\x12\v\n" +
 	"\aENTRIES\x10\x00\x12\n" +
 	"\n" +

@@ -56,6 +56,34 @@ func (r Reader) Survey(request *pb.SurveyRequest, limit int, thorough bool, want
 	return reply
 }
 
+// SurveyTree returns the directories below a snapshot's own, from among so many links. The live
+// links come before the old ones, so a directory that moves meanwhile may come twice, but is not missed.
+func (r Reader) SurveyTree(at realm.Position, resume []byte, limit int) *pb.SurveyReply {
+	reply, top := &pb.SurveyReply{}, realm.Ino(r.Snapshot(at).Dir)
+	inside := subtree{r, at, map[realm.Ino]bool{top: true}}
+	ranges := []kv.Key{r.liveKey(linkKind, nil), r.oldKeys(linkKind, nil)}
+	if bytes.HasPrefix(r.prefix.Bytes(resume), ranges[1]) {
+		ranges = ranges[1:]
+	}
+	for _, keys := range ranges {
+		start := r.prefix.Bytes(resume)
+		if !bytes.HasPrefix(start, keys) {
+			start = keys
+		}
+		for key := range kv.Range(r.state, start, keys.End()) {
+			if limit--; limit < 0 {
+				reply.Resume = bytes.Clone(key[len(r.prefix):])
+				return reply
+			}
+			dir := key.UintAt(len(keys))
+			if link := decode[pb.TreeLink](r.at(linkKind, idOf(realm.Ino(dir)), at)); link != nil && inside.has(realm.Ino(link.Parent)) {
+				reply.Tree = append(reply.Tree, &pb.Decision_Move{Dir: dir, Parent: link.Parent, Name: link.Name})
+			}
+		}
+	}
+	return reply
+}
+
 // SnapshotsFrom returns about so many bytes of the snapshots that are no pins, and the sequence at which the next page begins, or 0.
 func (r Reader) SnapshotsFrom(first uint64, room int) (page []*pb.Snapshot, next uint64) {
 	keys := r.prefix.Byte(snapshotKeys)
@@ -92,5 +120,5 @@ func (r Reader) surveyed(inode *pb.Inode, wanted func(ino uint64) bool) *pb.Inod
 	if !shared || inode.Links == 0 {
 		return nil
 	}
-	return &pb.Inode{Ino: inode.Ino, Mode: inode.Mode & syscall.S_IFMT, Name: inode.Name, Parents: inode.Parents}
+	return &pb.Inode{Ino: inode.Ino, Mode: inode.Mode & syscall.S_IFMT, Name: inode.Name, Parents: inode.Parents, Tag: inode.Tag}
 }
