@@ -15,6 +15,7 @@ We first had the repeat set the target aside if it found a changed copy. That to
 The right disks would then have had the shot set aside, since the crews' parts are of different tries. That no longer ties them, as long as each name between them is there.
 
 **Test** `TestASaveInACopyThatHasLostItsNameKeepsItsPath` and `TestSavesKeepTheirPathsAtEveryDepthOfARepeatedRollback` in `internal/lab/sim`, which failed without the fix.
+`TestARecoveryRepeatsAHalfDoneRollback` caught our first version setting aside the kept top of a rollback by name. It also demanded this bug, a later save in lost+found, and now demands that save at its path.
 
-**Cost** The recovery reads all names again for each level at which the crews alternate. A twin that is a directory stays as `/lost+found.ERA/replaced.INODE.NAME`.
+**Cost** The recovery reads all names again for each level at which the crews alternate. A twin that is a directory stays in `/lost+found.ERA`, with `replaced` in its name.
 An inode from a release that drew no tags cannot be matched, so its copy stays in `/lost+found.ERA`.

@@ -87,7 +87,7 @@ func halfDonePlace(state pebble.Reader, repeated []*pb.Place, trace *pb.RestoreT
 	switch {
 	case job.Undo == nil:
 		return top
-	case top != nil && !bytes.HasPrefix(top.Name, []byte(mend.FoundPrefix)) && !isMadeWhole(&pb.Place{Dir: job.Top}):
+	case top != nil && !bytes.HasPrefix(top.Name, []byte(mend.FoundPrefix)) && !isMadeWhole(top) && !isMadeWhole(&pb.Place{Dir: job.Top}):
 		return top // What a rollback by name has made may have been moved since, out of the reach of a repeat.
 	case isRepeated(state, trace) || !trace.CutShort && (!trace.Tried || isMadeWhole(job.Target)):
 		return nil

@@ -156,8 +156,7 @@ func (c *copies) replace(to place, was uint64, from place, ino uint64, kind uint
 	}
 	var aside place
 	if realm.Ino(was).IsDir() {
-		marked := string(replacedMark(was)) + to.name
-		aside = place{foundIno(c.Timeline.Era), marked[:min(len(marked), realm.MaxName)]}
+		aside = place{foundIno(c.Timeline.Era), string(foundName(was, append(replacedMark(was), to.name...)))}
 		name(aside, 0, was, kind)
 	}
 	if was != 0 {
