@@ -5,8 +5,9 @@ import "time"
 // backlog measures what has been accepted and is not yet committed.
 type backlog struct {
 	// dirty is the sum of the costs of all changes in the log. Once it has reached
-	// maxDirty, apart from the longest split write, only the rest of a split write finds room.
+	// maxDirty or link.bytes, apart from the longest split write, only the rest of a split write finds room.
 	dirty, maxDirty int64
+	link            link
 	// unstaged is the sum of the bytes of the running jobs. Once it has reached window,
 	// only files without a running job find room.
 	unstaged int64
@@ -35,7 +36,7 @@ func (l *Log) DirtyBytes() int64 { return l.backlog.dirty }
 func (l *Log) HasRoom(inode Inode, author Handle, splits bool) bool {
 	// One write() may be larger than the whole backlog, and must not stop all others.
 	longest := l.longestSplitWrite()
-	full := l.backlog.dirty-longest.cost >= l.backlog.maxDirty
+	full := l.backlog.dirty-longest.cost >= min(l.backlog.maxDirty, l.backlog.link.bytes)
 	if w := l.splitWrites[author]; w != nil {
 		// The rest of a split write must not wait for a commit, which may wait for it.
 		if w.queued = full && w.cost < longest.cost && w.next-w.start >= longWrite && !l.open.cutWanted; w.queued {
