@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
-	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -101,10 +99,9 @@ func (r *RecoveryReport) Changes() string {
 }
 
 // whoIsServed is for the time after a recovery, when only the stores may know of a revocation.
-func whoIsServed(cluster *pb.MapChange) string {
-	stores := new(placement.Map).With(cluster).Present()
-	if up := slices.DeleteFunc(slices.Clone(stores), (*pb.Store).GetDown); 2*len(up) <= len(stores) {
-		return "with TLS, mounts are served only once most stores have joined or been removed"
+func whoIsServed(status *pb.TimelineStatus) string {
+	if status.RecoveryAwaits != "" {
+		return "with TLS, mounts and commands without a server's credential are served only once most stores have joined or been removed"
 	}
 	return "clients are served"
 }
@@ -124,7 +121,7 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 		s.Ill(Trouble{
 			What: fmt.Sprintf("the recovery of %s, which may have lost confirmed changes, has not been accepted (%s)",
 				s.Recovery.Began.Format(time.RFC3339), s.Recovery.Changes()),
-			Response: whoIsServed(status.Map) + ", but the stores delete nothing, so no space is freed",
+			Response: whoIsServed(status) + ", but the stores delete nothing, so no space is freed",
 			Advice:   "run 'realmfs fsck' and look at the latest work; then run 'realmfs accept-recovery'",
 		})
 		for _, job := range s.Recovery.Stopped {

@@ -254,7 +254,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	s.restores = dir.readNumber(restoresFile)
 	seen := s.witness.seen(timelineGroup)
 	reply, err := s.askToJoin(ctx, &pb.JoinRequest{
-		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce,
+		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce, Note: s.note,
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
 	})
 	if err != nil {

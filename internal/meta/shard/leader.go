@@ -62,6 +62,8 @@ type leader struct {
 	accounts   accounts
 	coder      *coding.Coder
 
+	revocations revocations
+
 	backupCount  atomic.Pointer[backupCount]
 	backupsAsked atomic.Bool
 

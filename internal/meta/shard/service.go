@@ -141,6 +141,9 @@ func (l *leader) admit(ctx context.Context, method uint16, header *pb.Header) er
 	if err := l.machine.checkEra(method, header); err != nil {
 		return err
 	}
+	if err := l.guardRevocations(ctx, method, header.Session); err != nil {
+		return err
+	}
 	return l.checkWitness(ctx, header.Seen)
 }
 

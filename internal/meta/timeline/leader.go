@@ -170,6 +170,8 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	status.Expiring = l.credentials.list(wire.Caller(ctx))
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
+	} else if status.Recovery.GetStage() == pb.Recovery_OVER && l.checkRevocationsKnown() != nil {
+		status.RecoveryAwaits = "most stores"
 	}
 	status.Map, status.OutAfterNanoseconds = cluster.Since(0), int64(l.config.OutAfter)
 	status.Unreachable = l.unreachableAmong(cluster.Stores)

@@ -37,16 +37,19 @@ func (m *Machine) restoredBackup() uint64 {
 }
 
 // adoptNote gives the roster what a store that comes from another era remembers of lost rosters.
-// A revocation cannot be undone, so the leader asks the store itself, and believes no stray message.
-// A store that does not answer joins all the same, since the others have the note too.
+// The note comes with the request, since a store counts as joined whether or not the leader can call it.
 func (l *leader) adoptNote(ctx context.Context, request *pb.JoinRequest) error {
+	note := request.Note
+	request.Note = nil
 	var era uint64
 	if l.group.View(func(pebble.Reader) { era = l.machine.era() }); request.Era == era {
 		return nil
 	}
-	call, cancel := context.WithTimeout(ctx, wire.HeartbeatEvery)
-	defer cancel()
-	note, _ := wire.StoreNote.Call(call, l.router.Node, request.Address, &pb.Empty{})
+	if note.GetCluster() != l.router.Cluster().GetId() { // A store of level 2 sends none.
+		call, cancel := context.WithTimeout(ctx, wire.HeartbeatEvery)
+		defer cancel()
+		note, _ = wire.StoreNote.Call(call, l.router.Node, request.Address, &pb.Empty{})
+	}
 	current, _ := l.crews()
 	return l.changeRoster(ctx, roster.WithNote(current, note), nil)
 }

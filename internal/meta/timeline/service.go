@@ -123,6 +123,9 @@ func handle[Q, R any](s *Service, method wire.Method[Q, R], answer func(*leader,
 		if l.machine.halted.Load() && !servedInRecovery(method.ID) {
 			return nil, errRecovering
 		}
+		if err := l.guardRevocations(ctx, method.ID); err != nil {
+			return nil, err
+		}
 		if err := l.guardTicket(ctx, request); err != nil {
 			return nil, err
 		}

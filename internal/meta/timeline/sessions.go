@@ -142,11 +142,6 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	if len(l.clusterMap().Groups) == 0 {
 		return nil, wire.Unavailable("the cluster is new, and waits for its first three stores; if it is not, its meta nodes lack their directories")
 	}
-	if !wire.Trusted(wire.Caller(ctx)) { // Only the stores may know that it has been revoked (see adoptNote).
-		if err := l.checkMostStoresJoined(); err != nil {
-			return nil, err
-		}
-	}
 	if err := wire.CheckMountFloor(l.router.Cluster(), wire.LevelOf(request.Program)); err != nil {
 		return nil, err
 	}

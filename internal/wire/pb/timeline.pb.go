@@ -1050,6 +1050,7 @@ type JoinRequest struct {
 	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"`  // The groups of which it has versions.
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // About the highest number of a rollback or a clone that it has heard of.
 	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"`          // The latest in the timeline's replies to this store.
+	Note          *StoreNote             `protobuf:"bytes,490,opt,name=note,proto3" json:"note,omitempty"`          // The leader takes it out before the request enters the log.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1144,13 @@ func (x *JoinRequest) GetRestores() uint64 {
 func (x *JoinRequest) GetSeen() *LogPoint {
 	if x != nil {
 		return x.Seen
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetNote() *StoreNote {
+	if x != nil {
+		return x.Note
 	}
 	return nil
 }
@@ -1499,7 +1507,7 @@ type TimelineStatus struct {
 	Restores            []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"`       // Rollbacks and clones that are under way, oldest first.
 	Unreachable         []*UnreachableStore       `protobuf:"bytes,390,rep,name=unreachable,proto3" json:"unreachable,omitempty"` // Those that many clients cannot call, by id.
 	Recovery            *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	RecoveryAwaits      string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`                   // While one is under way.
+	RecoveryAwaits      string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`                   // While one is under way, and then until the stores have said what is revoked.
 	Stopped             []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                                       // The rollbacks and clones that the recovery has found, and may be half done.
 	UnlistedStopped     uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"`               // How many more there are.
 	Remains             uint64                    `protobuf:"varint,470,opt,name=remains,proto3" json:"remains,omitempty"`                                                      // Until the recovery is accepted: how many snapshots any recovery has found a part of lost,
@@ -2634,7 +2642,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\brestored\x18) \x01(\x04R\brestored\x12 \n" +
 	"\vnever_began\x18\xca\x02 \x01(\bR\n" +
 	"neverBegan\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xee\x01\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\x97\x02\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2644,7 +2652,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
 	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc9\x02\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\x12'\n" +
+	"\x04note\x18\xea\x03 \x01(\v2\x12.realmfs.StoreNoteR\x04note\"\xc9\x02\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -2815,13 +2824,14 @@ var file_timeline_proto_goTypes = []any{
 	(*Cluster)(nil),                // 35: realmfs.Cluster
 	(*Snapshot)(nil),               // 36: realmfs.Snapshot
 	(*LogPoint)(nil),               // 37: realmfs.LogPoint
-	(*Recovery)(nil),               // 38: realmfs.Recovery
-	(*Backups)(nil),                // 39: realmfs.Backups
-	(*StoreStatus)(nil),            // 40: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 41: realmfs.ExpiringCredential
-	(*UnreachableStore)(nil),       // 42: realmfs.UnreachableStore
-	(*Seat)(nil),                   // 43: realmfs.Seat
-	(*Session)(nil),                // 44: realmfs.Session
+	(*StoreNote)(nil),              // 38: realmfs.StoreNote
+	(*Recovery)(nil),               // 39: realmfs.Recovery
+	(*Backups)(nil),                // 40: realmfs.Backups
+	(*StoreStatus)(nil),            // 41: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 42: realmfs.ExpiringCredential
+	(*UnreachableStore)(nil),       // 43: realmfs.UnreachableStore
+	(*Seat)(nil),                   // 44: realmfs.Seat
+	(*Session)(nil),                // 45: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	32, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
@@ -2835,36 +2845,37 @@ var file_timeline_proto_depIdxs = []int32{
 	36, // 8: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
 	36, // 9: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
 	37, // 10: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	34, // 11: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	35, // 12: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	38, // 13: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	37, // 14: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	39, // 15: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	40, // 16: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	37, // 17: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	34, // 18: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	35, // 19: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	38, // 20: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	37, // 21: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	39, // 22: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	37, // 23: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	34, // 24: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	41, // 25: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	31, // 26: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	42, // 27: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
-	38, // 28: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	31, // 29: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	39, // 30: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	32, // 31: realmfs.MetaReport.program:type_name -> realmfs.Program
-	35, // 32: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	43, // 33: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 34: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	44, // 35: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	38, // 11: realmfs.JoinRequest.note:type_name -> realmfs.StoreNote
+	34, // 12: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	35, // 13: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	39, // 14: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	37, // 15: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	40, // 16: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	41, // 17: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	37, // 18: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	34, // 19: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	35, // 20: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	39, // 21: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	37, // 22: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	40, // 23: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	37, // 24: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	34, // 25: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	42, // 26: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	31, // 27: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	43, // 28: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	39, // 29: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 30: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	40, // 31: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 32: realmfs.MetaReport.program:type_name -> realmfs.Program
+	35, // 33: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	44, // 34: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 35: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	45, // 36: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
