@@ -28,8 +28,12 @@ func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error
 	rand.Read(random[:])
 	t := &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
 	t.origin.Tasks = append([]*client.Task{t.Task}, r.origin.Tasks...)
-	if t.leader = caller.Open(r.caller.Pid); !r.tasks.add(r.handle, t) {
-		return 0, "", syscall.EBUSY
+	t.leader = caller.Open(r.caller.Pid)
+	if err := r.tasks.add(r.handle, t); err != nil {
+		if t.leader != nil {
+			t.leader.Close()
+		}
+		return 0, "", err
 	}
 	if t.leader != nil {
 		r.tasks.ancestry.add(t)
@@ -60,7 +64,7 @@ func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, 
 		name = rand.Text()
 	}
 	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
-		if err := t.charge(1 + min(len(guards), 1)); err != nil {
+		if err := r.tasks.chargeLocked(t, 1+min(len(guards), 1)+(len(guards)+len(gates))/entryLevels); err != nil {
 			return err
 		}
 		if r.tasks.hasMostPinsLocked(t.uid, id.Snapshot) {
@@ -109,7 +113,7 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		}
 	}
 	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
-		if err := t.charge(1); err != nil {
+		if err := r.tasks.chargeLocked(t, 1+len(at)/entryBytes+(len(way)+len(gates))/entryLevels); err != nil {
 			return err
 		}
 		top := newView(t, at)
@@ -143,7 +147,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 		top := t.sources[name]
 		if top.view == nil {
 			return syscall.EINVAL
-		} else if err := t.charge(len(names)); err != nil {
+		} else if err := r.tasks.chargeLocked(t, top.view.entriesFor(names, entry.Target)); err != nil {
 			return err
 		}
 		v := top.view

@@ -19,6 +19,10 @@ import (
 const (
 	// maxViewEntries bounds the directories and links in all the views of one task.
 	maxViewEntries = 4096
+	// maxUserEntries bounds those of all the tasks of a user other than root. A task itself counts as taskEntries.
+	maxUserEntries, taskEntries = 1 << 17, 32
+	// What holds over entryBytes of text, or names over entryLevels directories, counts as more than one entry.
+	entryBytes, entryLevels = 1024, 32
 	// maxRefused is how many refused paths a task is told of, and maxRefusedPath how much of each.
 	maxRefused, maxRefusedPath = 8, 1024
 )
@@ -106,15 +110,17 @@ func (all *tasks) with(uid uint32, token uint64, do func(*task) error) error {
 	return syscall.ESRCH
 }
 
-// add reports false if the handle has a task already.
-func (all *tasks) add(handle uint64, t *task) bool {
+// add fails if the handle has a task already, or the user too many.
+func (all *tasks) add(handle uint64, t *task) error {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byHandle[handle] != nil {
-		return false
+		return syscall.EBUSY
+	} else if err := all.checkRoomLocked(t.uid, taskEntries); err != nil {
+		return err
 	}
 	all.byHandle[handle] = t
-	return true
+	return nil
 }
 
 // take returns nil if the handle has no task.
@@ -187,10 +193,25 @@ func (all *tasks) noteRefused(t *task, path string) {
 	}
 }
 
-// charge counts new sources and entries against the task's limit.
-func (t *task) charge(entries int) error {
-	if t.entries += entries; t.entries > maxViewEntries {
+// chargeLocked counts new sources and entries against the limits of the task and of its user.
+func (all *tasks) chargeLocked(t *task, entries int) error {
+	if t.entries+entries > maxViewEntries {
 		return syscall.E2BIG
+	} else if err := all.checkRoomLocked(t.uid, entries); err != nil {
+		return err
+	}
+	t.entries += entries
+	return nil
+}
+
+func (all *tasks) checkRoomLocked(uid uint32, entries int) error {
+	for _, t := range all.byHandle {
+		if t.uid == uid {
+			entries += taskEntries + t.entries
+		}
+	}
+	if uid != 0 && entries > maxUserEntries {
+		return syscall.ENOMEM
 	}
 	return nil
 }

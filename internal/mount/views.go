@@ -57,6 +57,16 @@ func (v *view) child(name string) *view {
 	return v.children[name]
 }
 
+// entriesFor returns what a path below the view counts as. Each of its directories keeps its whole path.
+func (v *view) entriesFor(names []string, target []byte) int {
+	length, entries := len(v.path), len(target)/entryBytes
+	for _, name := range names {
+		length += 1 + len(name)
+		entries += 1 + length/entryBytes
+	}
+	return entries
+}
+
 // viewEntry returns what has been added to a directory under a name, and whether more lies below that. Its view is nil if nothing has.
 func (all *tasks) viewEntry(at place) (entry source, isOnTheWay bool) {
 	if at.Dir.view == nil {

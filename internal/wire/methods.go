@@ -59,7 +59,7 @@ const (
 	timelineWork = 2 * time.Millisecond
 	// searchWork is for a call that may read many records to give a short answer.
 	searchWork = time.Millisecond
-	// glanceWork is for a call about a list of files. Its handler charges for each file.
+	// glanceWork is for a call about a list. Its handler charges for each file, or for its time.
 	glanceWork = 10 * time.Microsecond
 )
 
@@ -95,10 +95,10 @@ var (
 	Report         = Method[pb.ReportRequest, pb.ReportReply]{ID: 28, Who: Servers}
 	TimelineStatus = Method[pb.Empty, pb.TimelineStatus]{ID: 29, Who: Everyone, Work: searchWork}
 	Keep           = Method[pb.KeepRequest, pb.KeepReply]{ID: 30, Who: Supervisors, Work: timelineWork}
-	Schedules      = Method[pb.SchedulesRequest, pb.SchedulesReply]{ID: 31, Who: Everyone}
-	Catalog        = Method[pb.CatalogRequest, pb.CatalogReply]{ID: 32, Who: Observers}
+	Schedules      = Method[pb.SchedulesRequest, pb.SchedulesReply]{ID: 31, Who: Everyone, Work: glanceWork}
+	Catalog        = Method[pb.CatalogRequest, pb.CatalogReply]{ID: 32, Who: Observers, Work: glanceWork}
 	SaveTimes      = Method[pb.Empty, pb.SaveTimes]{ID: 33, Who: Observers}
-	Deeds          = Method[pb.DeedsRequest, pb.DeedsReply]{ID: 34, Who: Observers}
+	Deeds          = Method[pb.DeedsRequest, pb.DeedsReply]{ID: 34, Who: Observers, Work: glanceWork}
 	SetQuota       = Method[pb.SetQuotaRequest, pb.KeepReply]{ID: 35, Who: Administrators}
 	// ConfirmSnapshot spares a busy reader the lookups of .snap/NAME.
 	ConfirmSnapshot = Method[pb.ConfirmSnapshotRequest, pb.ConfirmSnapshotReply]{ID: 36, Who: Everyone}
@@ -138,7 +138,7 @@ var (
 	List           = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
 	Renew          = Method[pb.RenewRequest, pb.RenewReply]{ID: 54, Who: Everyone}
 	Glance         = Method[pb.GlanceRequest, pb.GlanceReply]{ID: 173, Who: Everyone, Work: glanceWork}
-	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
+	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone, Work: glanceWork}
 	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers, Work: logWork}
 	Recall         = Method[pb.RecallRequest, pb.RecallReply]{ID: 4044, Who: Writers}
 	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true, Work: glanceWork}

@@ -399,7 +399,7 @@ func (l *leader) awaitSearch(ctx context.Context) (leave func(), err error) {
 	if wire.Trusted(caller) {
 		return func() {}, nil
 	}
-	return l.searchers.enter(ctx, caller.Serial)
+	return wire.BeginSearch(ctx, func() (func(), error) { return l.searchers.enter(ctx, caller.Serial) })
 }
 
 // search is read, for one of those. Only check runs in a View. The rest gets the same state frozen, so that commits go on meanwhile.

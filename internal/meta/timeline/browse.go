@@ -21,14 +21,11 @@ func (l *leader) browse(ctx context.Context, read func(state pebble.Reader)) err
 // browseAfter first runs glance in a View of the same state, for what only the Machine has.
 func (l *leader) browseAfter(ctx context.Context, glance func(), read func(state pebble.Reader)) error {
 	if caller := wire.Caller(ctx); !wire.Trusted(caller) {
-		line, _ := l.browsing.LoadOrStore(caller.Serial, make(chan struct{}, maxBrowsing))
-		turn := line.(chan struct{})
-		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
-		case <-ctx.Done():
-			return ctx.Err()
+		end, err := wire.BeginSearch(ctx, func() (func(), error) { return l.awaitBrowsing(ctx, caller.Serial) })
+		if err != nil {
+			return err
 		}
+		defer end()
 	}
 	var frozen *kv.State
 	l.group.View(func(state pebble.Reader) {
@@ -43,4 +40,15 @@ func (l *leader) browseAfter(ctx context.Context, glance func(), read func(state
 		return wire.Unavailable("the timeline's leader has changed")
 	}
 	return ctx.Err()
+}
+
+func (l *leader) awaitBrowsing(ctx context.Context, serial uint64) (leave func(), _ error) {
+	line, _ := l.browsing.LoadOrStore(serial, make(chan struct{}, maxBrowsing))
+	turn := line.(chan struct{})
+	select {
+	case turn <- struct{}{}:
+		return func() { <-turn }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

@@ -36,16 +36,40 @@ type File struct {
 // Create takes the absolute path of a mount point.
 func Create(mountPoint string) (*File, error) {
 	// The containers of a pod share /dev/shm, and it outlasts a restart of any of them.
-	dir, err := private.Resolve(fmt.Sprint("/dev/shm/realmfs-sessions-", os.Geteuid()), true)
-	if err == nil {
-		err = private.CheckContents(dir)
+	return createIn("/dev/shm", mountPoint)
+}
+
+// ownDirs returns at least one directory that only this user can change. Any fixed name could be taken by another user first.
+func ownDirs(shared string) ([]string, error) {
+	shared, err := private.Resolve(shared, true)
+	if err != nil {
+		return nil, err
 	}
+	prefix := fmt.Sprint("realmfs-sessions-", os.Geteuid())
+	dirs, _ := filepath.Glob(filepath.Join(shared, prefix+"*")) // It fails only for a malformed pattern.
+	dirs = slices.DeleteFunc(dirs, func(dir string) bool {
+		var stat unix.Stat_t
+		return unix.Lstat(dir, &stat) != nil || int(stat.Uid) != os.Geteuid() || stat.Mode&(unix.S_IFMT|0o022) != unix.S_IFDIR
+	})
+	if len(dirs) > 0 {
+		return dirs, nil
+	}
+	dir, err := os.MkdirTemp(shared, prefix+"-")
+	return []string{dir}, err
+}
+
+func createIn(shared, mountPoint string) (*File, error) {
+	dirs, err := ownDirs(shared)
 	if err != nil {
 		return nil, err
 	}
 	pattern := fmt.Sprintf("%.16x-*", sha256.Sum256([]byte(mountPoint)))
-	earlier, _ := filepath.Glob(filepath.Join(dir, pattern)) // It fails only for a malformed pattern.
-	file, err := os.CreateTemp(dir, pattern)
+	var earlier []string
+	for _, dir := range dirs {
+		found, _ := filepath.Glob(filepath.Join(dir, pattern))
+		earlier = append(earlier, found...)
+	}
+	file, err := os.CreateTemp(dirs[0], pattern)
 	if err != nil {
 		return nil, err
 	}

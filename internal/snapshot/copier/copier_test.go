@@ -127,3 +127,13 @@ func TestReadingBackFindsOtherBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatAUserHasPlantedGetsNoRights(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files away")
+	}
+	p := newTrees(t, `for f in user group; do echo good >from/$f; echo evil >to/$f; chown 1000:1000 to/$f; touch -r from/$f to/$f; done
+		chmod 4755 from/user; chmod 2755 from/group`)
+	p.run(Options{}, (*Copier).Copy)
+	p.shell(`[[ $(cat to/user to/group) == $'good\ngood' && -u to/user && -g to/group ]]`)
+}

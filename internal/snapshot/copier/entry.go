@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"os"
 	"path"
 	"strings"
 
@@ -88,6 +89,9 @@ func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 	if e.old.stat.Nlink > e.source.stat.Nlink && (len(stale) > 0 || !e.looksSame()) {
 		return false, nil // Its other names, which may be outside the destination, must keep what they have.
 	}
+	if e.source.kind() == unix.S_IFREG && !e.lendsSameRights() {
+		return false, nil // Another user may have made the old file. Its bytes must not get the source's rights, nor the other way round.
+	}
 	if known && e.source.kind() == unix.S_IFREG {
 		return w.patchFile(ctx, e, stale)
 	}
@@ -98,6 +102,22 @@ func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 		return false, err
 	}
 	return true, w.keepAttributes(e.path, e.source, e.old)
+}
+
+// lendsSameRights reports whether the old file runs with the rights that its copy is to have.
+func (e *entry) lendsSameRights() bool {
+	ours, theirs := &e.source.stat, &e.old.stat
+	sameOwners := ours.Uid == theirs.Uid && ours.Gid == theirs.Gid
+	lent := ours.Mode & privileges
+	if uid := os.Geteuid(); uid != 0 && uid != int(ours.Uid) && !sameOwners {
+		lent = 0 // See keepAttributes.
+	}
+	return lent == theirs.Mode&privileges && (lent == 0 || sameOwners) && (sameOwners || !e.source.hasCapabilities())
+}
+
+func (n *node) hasCapabilities() bool {
+	_, err := unix.Getxattr(n.path(), "security.capability", nil)
+	return err == nil
 }
 
 // looksSame reports whether the old file has the source's size and attributes.

@@ -134,9 +134,10 @@ type account struct {
 	connections int
 	held        [pools]holding
 	// Each bucket is kept as the time at which it will be full. Heartbeats have their own,
-	// so that a busy client is slowed down and not fenced.
-	full, heartbeatsFull time.Time
-	burst                int // How much of burstBytes it has used, and not earned again.
+	// so that a busy client is slowed down and not fenced. So do long reads (searches.go).
+	full, heartbeatsFull, searchesFull time.Time
+
+	burst int // How much of burstBytes it has used, and not earned again.
 }
 
 func callsPool(holder credential.Holder) pool {
@@ -203,7 +204,7 @@ func (b *budget) sweep() {
 	}
 	b.swept = now
 	maps.DeleteFunc(b.accounts, func(key accountKey, a *account) bool {
-		if a.connections > 0 || a.holdsAny() || a.full.After(now) || a.heartbeatsFull.After(now) {
+		if a.connections > 0 || a.holdsAny() || a.full.After(now) || a.heartbeatsFull.After(now) || a.searchesFull.After(now) {
 			return false
 		}
 		if a.share.accounts--; a.share.accounts == 0 {
