@@ -12,7 +12,7 @@ A rollback or a clone searched all snapshots of any directory as it was applied,
 
 **Fix** The timeline reads these lists from a frozen state. Its leader finds a restore's snapshot in the same way, and puts the name in the command. A shard judges 64 snapshots in a View.
 A client credential has two such reads running in each group, and waits for its barrier or its snapshot before it takes a turn.
-The calls take as long as before. They are not charged by that time, so a credential can keep two processors of each leader busy.
+The calls take as long as before. They were [charged by that time](bug-lists-and-diffs-are-not-charged.md) only later.
 
 **Test** `TestCommandsGoOnWhileAListIsRead` in `internal/meta/timeline`, which fails without the fix for all but Deeds, where it cannot see the old fault. `TestOneViewJudgesFewSnapshotsForALimitedCaller` and `TestACredentialRunsFewSearchesAtOnce` in `internal/meta/shard`
 test the new code, and don't compile without it. `TestALimitedClientsListOfSnapshotsIsWhole` in `internal/lab/hostile` checks that nothing is skipped. No test shows that applying a restore takes no search.

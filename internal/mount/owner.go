@@ -39,19 +39,44 @@ func (f *fileSystem) hasOtherOwner(n *node, attr client.Attr) bool {
 // through as that. The kernel's owner can be old, and another mount can change it at any time.
 // A caller whom the kernel cannot have taken for the owner has passed by the needed capabilities.
 func (r *request) setAttrIfAllowed(needed uint64, change client.AttrChange) (client.Attr, error) {
-	isTrusted := r.caller.Uid == 0 && !caller.IsVisible(r.caller.Pid) // Its capabilities cannot be seen, and root has them as a rule.
-	if needed != 0 && !isTrusted && r.table.MayPassForOwner(r.node, r.caller.Uid) {
+	isUnseenRoot := r.caller.Uid == 0 && !caller.IsVisible(r.caller.Pid)
+	if needed != 0 && (!isUnseenRoot || r.descriptorMayShowRoot()) && r.table.MayPassForOwner(r.node, r.caller.Uid) {
 		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.ID, change)
 		if client.Errno(err) != syscall.EPERM {
 			return attr, err
 		}
 		if attr, err = r.client.Stat(r.ctx, r.node.ID, client.Latest); err != nil {
 			return attr, err
+		} else if isUnseenRoot {
+			if err := r.checkUnseenRoot(needed, attr); err != nil {
+				return attr, err
+			}
 		} else if !caller.IsCapable(r.caller.Pid, needed, attr.UID, attr.GID) {
 			return attr, syscall.EPERM
 		}
 	}
 	return r.client.SetAttr(r.ctx, r.node.ID, change)
+}
+
+// descriptorMayShowRoot reports whether a call that needs no lookup may find root to be the node's owner.
+func (r *request) descriptorMayShowRoot() bool {
+	handingOver := r.node.permissions.needsMoreThanALookup() && r.self.pinned.isOpen()
+	return r.table.IsOpen(r.node) && (r.table.LastAttr(r.node).Uid == 0 || handingOver)
+}
+
+// checkUnseenRoot is for a root that may have passed as the former owner. If not even the host's procfs shows
+// its capabilities, it is refused, and the kernel gets the new owner, by which it will judge a second try.
+func (r *request) checkUnseenRoot(needed uint64, attr client.Attr) error {
+	capable, seen := r.host.AreChangersCapable(kernelAttr(attr).Ino, needed, guidePatience)
+	if capable {
+		return nil
+	}
+	r.node.permissions.tell(permissionsOf(kernelAttr(r.enforceable(attr))))
+	r.settleBriefly(r.node)
+	if !seen && r.host.ShowsAll() && !attr.IsDir() {
+		return syscall.ESTALE // It has come by path, so the kernel makes that try.
+	}
+	return syscall.EPERM
 }
 
 // capabilitiesFor returns the bits of those that it takes to make a change to another's file.

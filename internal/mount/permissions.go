@@ -329,12 +329,17 @@ func (r *request) pushOwner(n *node) {
 		defer n.pushing.Store(false)
 		f.pushingOwner.Lock()
 		defer f.pushingOwner.Unlock()
-		ctx, cancel := context.WithTimeout(f.ctx, guidePatience)
-		defer cancel()
 		if f.table.IsOpen(n) {
-			_ = (&request{fileSystem: f, ctx: ctx}).settlePermissions(n) // The next poll tries again.
+			f.settleBriefly(n)
 		}
 	}()
+}
+
+// settleBriefly is settlePermissions for an open node.
+func (f *fileSystem) settleBriefly(n *node) {
+	ctx, cancel := context.WithTimeout(f.ctx, guidePatience)
+	defer cancel()
+	_ = (&request{fileSystem: f, ctx: ctx}).settlePermissions(n) // The next poll tries again.
 }
 
 func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {

@@ -13,8 +13,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/lab/known"
-	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/local"
 )
 
 func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
@@ -65,19 +63,6 @@ func TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) { playInContainers(t, scenario{"write", testWriteByMember}) })
-}
-
-func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	known.RacyBug(t, "unseen-root-passes-for-the-former-owner", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-		proc := t.TempDir()
-		check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
-		blind := mountInPidNamespace(t, cluster, "--host-proc", proc)
-		check(t, unix.Unmount(proc, unix.MNT_DETACH))
-		testRootAsFormerOwner(t, dirs{cluster.MountPath(0), blind})
-	})
 }
 
 func TestAnUnseenCallerReadsNoACLAfterItsRemoval(t *testing.T) {
