@@ -610,6 +610,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
 | [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Partly |
+| [A limited client can read what a truncation cut off a file before that was moved in](bug-permit-shows-what-was-cut-off.md) | Open |
 | [One user's pinned tasks fill the memory of a shared mount](bug-one-users-tasks-fill-a-mount.md) | Fixed |
 | [Any user could keep a restarted mount from ending its predecessor's session](bug-user-takes-the-directory-of-session-files.md) | Fixed |
 | [Root's `sync` made a user's file setuid root](bug-sync-gives-a-planted-file-setuid.md) | Fixed |

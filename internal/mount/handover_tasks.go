@@ -113,7 +113,7 @@ func (r restorer) restoreTasks() {
 	}
 	for handle, number := range r.state.TaskByHandle {
 		t := r.taskByNumber[number]
-		r.tasks.add(handle, t)
+		r.tasks.byHandle[handle] = t
 		if t.leader = caller.Open(r.state.Tasks[number-1].Leader); t.leader != nil {
 			r.tasks.ancestry.add(t)
 		}
