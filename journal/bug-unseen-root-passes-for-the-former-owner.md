@@ -4,18 +4,17 @@
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
-**Seen** Within a second of another mount's `chown`, its `fchmod` succeeded.
+**Seen** Within a second of another mount's `chown`, its `fchmod` succeeded. A removal from a sticky directory that races with such a `chown` is not checked again for root either.
 
-**Cause** The kernel asks nothing before `fchmod`, and the mount [trusted a root](bug-former-owner-can-chmod.md) whose capabilities it cannot see.
+**Cause** The kernel asks nothing before `fchmod`, and the mount [trusts a root](bug-former-owner-can-chmod.md) whose capabilities it cannot see.
 
-**Fix** While the file is open and the kernel may still take root for its owner, the shard checks the owner for an unseen root too. If that has changed, the mount looks in the host's procfs
-at those who change this very inode through a descriptor. Without that procfs it refuses, and first hands the new owner to the kernel, which judges a second try rightly.
+**Fix** While the kernel may take root for the owner, the shard checks that for root too. If the owner has changed, the mount [asks the host's procfs](asking-about-hidden-callers.md).
+Unless that shows the capability, the mount hands the new owner over and refuses. The kernel judges the next try, which a call by path gets at once unless the file is open.
+In another's sticky directory, root's removal now spares a file that has taken the name since the lookup, unless the capability is seen. That race has no test.
 
-**What failed** The first fix refused if any root that waited for FUSE lacked the capability. An independent tester of the fix (a model) then had a true root's `chmod` refused 10 times in 10, because of a bystander on another mount.
+**Test** `TestAnUnseenRootNeedsItsCapabilityToo`.
 
-**Test** `TestAnUnseenRootNeedsItsCapabilityToo`, which was marked before.
+**Cost** Without the host's procfs, a true root's change to an open file can get EPERM once, within a second of another mount's `chown`.
 
-**Cost** In a container without the host's procfs, a true root gets EPERM once, if another mount has given away its open file within the last second.
-
-**Not covered** By reading, two races remain, and have no test. A call can pass the kernel's check just before a hand-over, and reach the mount after it.
-And no root's removal from a sticky directory is checked again, if the `chown` comes during the call.
+**What failed** We refused if any root that waited for FUSE lacked the capability. An independent tester of the fix (a model) then had a true root's `chmod`
+refused 10 times in 10, because of a bystander on another mount. The kernel now judges whenever it has the new owner.

@@ -95,6 +95,12 @@ func (h *heldPermissions) needsMoreThanALookup() (needs bool) {
 	return needs
 }
 
+// mayNameOwner reports whether a user is the latest owner, or may be until a hand-over has ended.
+func (h *heldPermissions) mayNameOwner(uid uint32) (may bool) {
+	h.locked(func() { may = h.latest.owner.Uid == uid || h.unasked && h.underWay != nil })
+	return may
+}
+
 // offer begins a try at a hand-over, and returns what must follow its success. That reports whether an imposed answer may yet undo it.
 func (h *heldPermissions) offer(attr fuse.Attr) (taken func() (mayBeUndone bool)) {
 	h.mu.Lock()
@@ -329,17 +335,12 @@ func (r *request) pushOwner(n *node) {
 		defer n.pushing.Store(false)
 		f.pushingOwner.Lock()
 		defer f.pushingOwner.Unlock()
+		ctx, cancel := context.WithTimeout(f.ctx, guidePatience)
+		defer cancel()
 		if f.table.IsOpen(n) {
-			f.settleBriefly(n)
+			_ = (&request{fileSystem: f, ctx: ctx}).settlePermissions(n) // The next poll tries again.
 		}
 	}()
-}
-
-// settleBriefly is settlePermissions for an open node.
-func (f *fileSystem) settleBriefly(n *node) {
-	ctx, cancel := context.WithTimeout(f.ctx, guidePatience)
-	defer cancel()
-	_ = (&request{fileSystem: f, ctx: ctx}).settlePermissions(n) // The next poll tries again.
 }
 
 func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
