@@ -39,6 +39,7 @@ type lease struct {
 	watched        *error   // The failure of the request for which watchHolderLocked runs.
 	holderIsSilent bool     // So the shard has said, of the client for which the latest request waits.
 	holderAwaits   []uint64 // Likewise. See pb.RecallReply.
+	holderMayMap   bool     // Likewise.
 
 	receiving []Reservation // Those with which it was asked for.
 
@@ -125,7 +126,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	header := c.header(shard, s)
 	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
-	request.Receiving = encodeReservations(n.lease.receiving)
+	request.Receiving, request.Mappable = encodeReservations(n.lease.receiving), len(n.mappers) > 0
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 

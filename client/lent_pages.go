@@ -57,6 +57,14 @@ func (c *Client) OnReclaim(drop func(context.Context, Node)) {
 	c.dropPages = drop
 }
 
+type writableKey struct{}
+
+// ForMapping gives BeginFill a way to find out whether its program has a writable mapping of the file. It then
+// waits for a silent holder that could have one too, since such programs tend to write to the same pages.
+func ForMapping(ctx context.Context, isWritable func() bool) context.Context {
+	return context.WithValue(ctx, writableKey{}, isWritable)
+}
+
 // BeginFill comes before pages are read that a program could write through a mapping. It includes BeginMapping, and
 // needs OnReclaim. Unless it fails, EndFill must follow the read. It gives ErrGaveWay if it needs a new lease once giveWay is closed.
 func (f *File) BeginFill(ctx context.Context, giveWay <-chan struct{}) error {
@@ -126,12 +134,19 @@ func (c *Client) resumeLendingLocked(n *inode) {
 // awaitLeaseToFillLocked returns nil also if the fill is to go on without the lease.
 func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct{}) (err error) {
 	c, n, began := f.client, f.inode, time.Now()
+	look, _ := ctx.Value(writableKey{}).(func() bool)
+	isWritable := false
 	for err == nil && n.mayBeWritten() && (n.lease.state != held || n.lease.reclaim.closed) {
 		isRing, awaitsSource := c.ringLocked(n)
 		switch l := &n.lease; {
 		case c.session.ended:
 			_, err = c.admitLocked(ctx)
-		case l.state == held && time.Since(began) >= gatePatience, l.state == acquiring && l.holderIsSilent && f.mayOnlyReadLocked():
+		case l.state == acquiring && l.holderIsSilent && l.holderMayMap && f.mappable && look != nil:
+			c.mu.Unlock()
+			isWritable, look = look(), nil
+			c.mu.Lock()
+		case l.state == held && time.Since(began) >= gatePatience,
+			l.state == acquiring && l.holderIsSilent && !isWritable && f.mayOnlyReadLocked():
 			return nil
 		case l.state == held:
 			err = f.awaitLeaseUntilLocked(ctx, began.Add(gatePatience), nil)
@@ -221,6 +236,7 @@ func (c *Client) noteHolderLocked(s *session, n *inode, request *error) {
 	c.mu.Lock()
 	if n.lease.failure == request {
 		n.lease.holderIsSilent, n.lease.holderAwaits = reply.GetHolderIsSilent(), reply.GetHolderAwaits()
+		n.lease.holderMayMap = reply.GetHolderMayMap()
 		n.changed.raise()
 	}
 }

@@ -318,6 +318,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
+| [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly |
+| [In an outage, a killed program stayed half a second for each file that it had written](bug-promise-killed-writer-waits-for-each-file.md) | Fixed |
 | [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
 | [Two files that rollbacks had made from one shared their locks](bug-fix-two-restored-files-share-their-locks.md) | Fixed |
@@ -440,7 +442,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`du --snapshots` missed a shot that was moved in](bug-meta-du-snapshots-misses-a-moved-shot.md) | Fixed |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Fixed |
 | [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
-| [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
+| [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Fixed |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
 | [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Open |
 | [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md) | Open |
@@ -686,7 +688,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed writer's frame stays unfinished after a whole retry](bug-fix-retried-frame-stays-unfinished.md) | Fixed |
 | [A new shot is refused for another directory's past](bug-fix-new-shot-is-refused-for-another-directorys-past.md) | Fixed |
 | [A mirror fails `--when-complete`, and a render node names another's snapshot](bug-fix-provisional-names.md) | Fixed |
-| [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Open |
+| [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Partly |
 | [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
 | [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
 | [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |

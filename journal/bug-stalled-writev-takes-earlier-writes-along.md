@@ -1,6 +1,6 @@
 # A stalled writev keeps its thread's finished writes out of a snapshot
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answers.
 
@@ -10,6 +10,8 @@
 
 **Cause** Procfs shows where the stalled call began. With over 64 buffers, any short piece from there on could be its own (`endsWithLocked`, internal/mount/runs.go), so the finished write is left out of the commit with it.
 
-**Fix** Not tried: treat such a call as untraced, so that commits wait for it, for up to 3 s.
+**Fix** The mount reads the call's list of buffers. A short piece can be that call's only if its bytes lie on as many pages as a request has room for. Treating the call as untraced would have cut it after a stall of 3 s.
 
-**Test** `TestAStalledWritevTakesNoFinishedWriteAlong` is marked.
+**Test** `TestAStalledWritevTakesNoFinishedWriteAlong`, which used to be marked.
+
+**Cost** One more read of the caller for each look at a stalled `writev`.

@@ -8,10 +8,10 @@
 
 **Cause** Such a mount can send no [marker](marker.md), so it takes a second of silence for the end of a write.
 
-**Fix** The marker goes through the writer's own descriptor, which the mount opens in procfs. Stopping the mount would have failed every program that a lazy unmount leaves running.
+**Fix** The marker goes through the writer's own descriptor, which the mount opens in procfs. If it cannot see the writer, it takes any such descriptor from the host's procfs. Stopping the mount would have failed every program that a lazy unmount leaves running.
 
-**What is left to try** A mount that cannot see its callers either still guesses. It could search the host's procfs, or refuse writes that may have a second piece. The last page and the permissions could use a caller's descriptor too.
+**What is left to try** A mount that has neither still guesses. It could refuse writes that may have a second piece, but those are all from 256 bytes on. The last page and the permissions could use a caller's descriptor too.
 
-**Test** `TestAMountThatCannotReachItselfCutsNoWrite`. `TestAMountThatCannotReachItselfCutsNoUnseenWrite` is expected to fail.
+**Test** `TestAMountThatCannotReachItselfCutsNoWrite` and `TestAMountThatCannotReachItselfCutsNoUnseenWrite`. `TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs` is expected to fail.
 
-**Cost** On such a mount, each marker looks through the writer's descriptors.
+**Cost** On such a mount, each marker looks through the writer's descriptors, or in a container through all of the machine's.

@@ -1,6 +1,6 @@
 # A writer whose death the mount does not see leaves a finished file
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** The developer who mended [the other ways](bug-fix-killed-writer-is-finished.md) (a model).
 
@@ -8,6 +8,13 @@
 
 **Cause** The mount learns of a death from the FLUSH of the dying process. The end of a mapping sends only a RELEASE, which names no process and may come after the parent has reaped it. A pipe's writer never touches the file.
 
-**Fix** None yet, and none was tried. A pidfd keeps the exit status only from Linux 6.15.
+**Fix** A handle keeps a pidfd of each process that faults through it, or closes it and keeps a writable mapping. At the RELEASE it asks how they have ended (`internal/mount/mappers.go`).
 
-**Test** `TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished` in internal/lab/e2e/mounts, which is marked.
+**What is left** In each of these the mount gets the same requests as from a writer that ends well, and has nobody to ask.
+- Before Linux 6.15, a mapper whose parent reaps it before the RELEASE has been handled. The kernel has forgotten its status.
+- A pipe's writer. The `cat` has ended well.
+- A writer outside the mount's pid namespace. The host's procfs would show it, but that search took over 100 ms, and every close would need one.
+
+**Test** `TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished` in internal/lab/e2e/mounts. `TestAnUnseenWriterThatDiesLeavesItsFileUnfinished` is marked.
+
+**Cost** A descriptor for each process with such a mapping, and a read of its `maps` when it closes the file. A kill in the instant after its last `munmap` counts too.

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/pagecache"
 	"github.com/realmfs/realmfs/internal/mount/spans"
@@ -42,6 +43,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 || r.node.ID.ReadOnly() { // Only a direct read is made for an owner.
 		n, err = file.ReadAt(r.ctx, buffer, int64(in.Offset))
 	} else {
+		if r.node.pages.IsMappable(in.Fh) {
+			f.watchMapper(f.audienceOf(in.Fh), caller.Process(in.Pid))
+		}
 		n, err = r.readPages(file, buffer, in.Offset)
 	}
 	if errors.Is(err, client.ErrGaveWay) {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -30,6 +31,19 @@ func awaitDeath(ctx context.Context, thread uint32, mayReadAhead bool) {
 	}
 }
 
+// dyingThreads remembers some that were found dying, since an exit sends a FLUSH for one file after another.
+type dyingThreads [1024]atomic.Uint32
+
+func (all *dyingThreads) note(thread uint32) { all[int(thread)%len(all)].Store(thread) }
+
+// firstLook returns how long a thread's request waits before it looks whether that is dying.
+func (all *dyingThreads) firstLook(thread uint32) time.Duration {
+	if thread != 0 && all[int(thread)%len(all)].Load() == thread && caller.IsDying(thread) {
+		return 0
+	}
+	return killPoll
+}
+
 // maxCrew bounds the processes that a handle remembers, and maxAncestry how many of them one writer brings.
 const maxCrew, maxAncestry = 256, 8
 
@@ -48,7 +62,6 @@ func (a *audience) enlistLocked(process uint32) {
 }
 
 // noteDeath leaves a file unfinished if a FLUSH comes from the death of one of the handle's crew.
-// Logs and the like are spared, since a copy that cannot carry the mark counts as incomplete.
 func (r *request) noteDeath(in *fuse.FlushIn) {
 	a := r.audienceOf(in.Fh)
 	a.mu.Lock()
@@ -63,5 +76,10 @@ func (r *request) noteDeath(in *fuse.FlushIn) {
 		r.node.runs.endBy(thread)
 		r.client.Returned(uint64(thread))
 	}
-	r.files.get(in.Fh).Abandon(r.ctx, func(name string) bool { return !frames.NeverCounts(name) })
+	r.abandon(r.ctx, in.Fh)
+}
+
+// abandon spares logs and the like, since a copy that cannot carry the mark counts as incomplete.
+func (f *fileSystem) abandon(ctx context.Context, handle uint64) {
+	f.files.get(handle).Abandon(ctx, func(name string) bool { return !frames.NeverCounts(name) })
 }

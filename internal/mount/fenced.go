@@ -37,6 +37,8 @@ type audience struct {
 	author, thread uint32
 	// crew has the processes whose death leaves the file unfinished. The opener comes first. See enlistLocked.
 	crew []uint32
+	// mappers has those that may have it mapped (mappers.go).
+	mappers []*caller.Exit
 	// latest is the handle's last accepted request to write, while its call may not have returned.
 	latest *piece
 	// closed is set if close(2) gave the author an error, and it has let go of no other duplicate since.

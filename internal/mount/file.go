@@ -64,6 +64,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		f.client.Returned(uint64(in.Pid))
 	}
 	r.noteDeath(in)
+	r.noteCloseByMapper(in)
 	r.prepareUnlockAll(file, in.LockOwner)
 	err := cmp.Or(r.awaitUsualNode(), file.Flush(r.ctx))
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
@@ -95,6 +96,10 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if mappable {
 		f.awaitBorrower(n)
 		f.mappings.Release(&n.mapped)
+	}
+	if f.forgetMappers(f.audienceOf(in.Fh)) {
+		f.kernel.Relieve()
+		f.abandon(f.ctx, in.Fh)
 	}
 	f.table.Release(n, mappable)
 	n.runs.release(in.Fh)

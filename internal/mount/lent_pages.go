@@ -45,7 +45,10 @@ func (r *request) beginFill(file *client.File) error {
 	if began := since.Load(); began != nil && time.Since(*began) > givingWayTime {
 		giveWay = nil
 	}
-	err := file.BeginFill(r.ctx, giveWay)
+	err := file.BeginFill(client.ForMapping(r.ctx, func() bool {
+		maps, known := r.mapsForWriting(lookLimit)
+		return maps || !known
+	}), giveWay)
 	if errors.Is(err, client.ErrGaveWay) {
 		since.CompareAndSwap(nil, new(time.Now()))
 	} else {

@@ -67,6 +67,9 @@ func (c *run) sendMarker() {
 	if err != nil { // The mount is left only in a container, say. The writer can still reach the file.
 		fd, err = caller.OpenWritten(c.thread, f.kernel.Number(), inodeNumber(c.node.ID))
 	}
+	if err != nil && !caller.IsVisible(c.thread) && f.host.ShowsAll() {
+		fd, err = f.host.OpenWritten(f.kernel.Number(), inodeNumber(c.node.ID))
+	}
 	if err == nil {
 		defer unix.Close(fd)
 		c.locked(func() { c.marker.fd, c.marker.sent = fd, time.Now() })

@@ -114,7 +114,9 @@ type fileSystem struct {
 	whileLocked  sync.Map   // Has a func() for the name of each marker that is to keep its inode locked (kernel_inode.go).
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (permissions.go).
 
-	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
+	audiences sync.Map     // Has an *audience for the number of each open file (fenced.go).
+	exits     caller.Exits // Of their mappers.
+	dying     dyingThreads
 	remounts  remounts
 	receivers receivers
 }

@@ -83,12 +83,14 @@ func (c *requestContext) Done() <-chan struct{} {
 		c.fs.kernel.Relieve()
 		ctx, cancel := context.WithCancel(c.inner)
 		c.inner, c.cancel = ctx, cancel
-		c.watch = time.AfterFunc(killPoll, func() {
+		c.watch = time.AfterFunc(c.fs.dying.firstLook(c.thread), func() {
 			if c.mayLockDirs {
 				c.fs.stalls.Add(1)
 				defer c.fs.stalls.Add(-1)
 			}
-			awaitDeath(ctx, c.thread, c.fills)
+			if awaitDeath(ctx, c.thread, c.fills); ctx.Err() == nil {
+				c.fs.dying.note(c.thread)
+			}
 			cancel()
 		})
 	}

@@ -272,10 +272,15 @@ func (c *run) endsWithLocked(call caller.Write) bool {
 		return false
 	}
 	var short uint64
+	end := c.end
 	for i, piece := range slices.Backward(c.pieces) {
 		if piece.short && i < len(c.pieces)-c.inFlight {
+			if pages, known := call.PagesOf(piece.offset, end); known && (pages < 2*buffersPerShortPiece || pages > minScattered) {
+				return false // The kernel would not have ended a piece of this call there.
+			}
 			short++
 		}
+		end = piece.offset
 		if piece.offset <= call.Offset {
 			return piece.offset == call.Offset && short*buffersPerShortPiece < call.Buffers
 		}

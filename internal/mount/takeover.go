@@ -159,6 +159,9 @@ func (r restorer) restoreHandle(n *node, handle uint64) {
 	if saved.PieceEnd != 0 {
 		a.latest = &piece{saved.PieceEnd, saved.PieceIsFull}
 	}
+	if n.pages.IsMappable(handle) {
+		r.watchMapper(a, a.author)
+	}
 	r.audiences.Store(handle, a)
 }
 

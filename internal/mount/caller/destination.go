@@ -1,7 +1,11 @@
 package caller
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"os"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -67,15 +71,21 @@ func (c SystemCall) buffersToFill(thread uint32) []buffer {
 	case unix.SYS_READ, unix.SYS_PREAD64:
 		return []buffer{{c.Address, c.Count}}
 	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
-		if c.Count == 0 || c.Count > maxBuffers {
-			return nil
-		}
-		buffers, size := make([]buffer, c.Count), int(c.Count*uint64(unsafe.Sizeof(buffer{})))
-		ours := unix.Iovec{Base: (*byte)(unsafe.Pointer(&buffers[0]))}
-		ours.SetLen(size)
-		if n, _ := unix.ProcessVMReadv(int(thread), []unix.Iovec{ours}, []unix.RemoteIovec{{Base: uintptr(c.Address), Len: size}}, 0); n == size {
-			return buffers
-		}
+		return c.listedBuffers(thread)
+	}
+	return nil
+}
+
+// listedBuffers reads the list of a readv or a writev.
+func (c SystemCall) listedBuffers(thread uint32) []buffer {
+	if c.Count == 0 || c.Count > maxBuffers {
+		return nil
+	}
+	buffers, size := make([]buffer, c.Count), int(c.Count*uint64(unsafe.Sizeof(buffer{})))
+	ours := unix.Iovec{Base: (*byte)(unsafe.Pointer(&buffers[0]))}
+	ours.SetLen(size)
+	if n, _ := unix.ProcessVMReadv(int(thread), []unix.Iovec{ours}, []unix.RemoteIovec{{Base: uintptr(c.Address), Len: size}}, 0); n == size {
+		return buffers
 	}
 	return nil
 }
@@ -131,4 +141,15 @@ func parseSharedMappings(text string, from, to uint64) (found []mapQuery) {
 		}
 	}
 	return found
+}
+
+// MapsForWriting reports whether a thread has a shared, writable mapping of a file. It may wait as Destinations does.
+func MapsForWriting(thread uint32, device, inode uint64) (maps, known bool) {
+	if !IsVisible(thread) {
+		return false, false
+	}
+	text, err := os.ReadFile(pathOf(thread, "maps"))
+	return slices.ContainsFunc(parseSharedMappings(string(text), 0, math.MaxUint64), func(m mapQuery) bool {
+		return m.inode == inode && unix.Mkdev(m.major, m.minor) == device
+	}), !errors.Is(err, os.ErrPermission)
 }

@@ -30,7 +30,16 @@ func OpenWritten(thread uint32, device, inode uint64) (fd int, _ error) {
 	if !IsVisible(thread) {
 		return -1, unix.ESRCH
 	}
-	links, _ := filepath.Glob(pathOf(thread, "fd/*")) // It fails only for a malformed pattern.
+	return openWritten(pathOf(thread, "fd/*"), device, inode)
+}
+
+// OpenWritten is the same for a hidden thread. It looks through the descriptors of every process of the machine.
+func (h Host) OpenWritten(device, inode uint64) (fd int, _ error) {
+	return openWritten(string(h)+"/[0-9]*/fd/*", device, inode)
+}
+
+func openWritten(pattern string, device, inode uint64) (fd int, _ error) {
+	links, _ := filepath.Glob(pattern) // It fails only for a malformed pattern.
 	for _, link := range links {
 		if info, err := os.Lstat(link); err != nil || info.Mode()&unix.S_IWUSR == 0 || !leadsTo(link, device, inode) {
 			continue

@@ -198,13 +198,31 @@ type Write struct {
 	// call returns. An append may have begun elsewhere.
 	Offset   uint64
 	Buffers  uint64
-	MaxBytes uint64 // Its length, if it has one buffer.
-	Appends  bool   // By its own flags or its descriptor's.
+	MaxBytes uint64   // Its length, if it has one buffer.
+	Appends  bool     // By its own flags or its descriptor's.
+	listed   []buffer // Those of a writev, if they could be read.
+}
+
+// PagesOf returns how many pages of the call's buffers have the bytes between two offsets of the file.
+func (w Write) PagesOf(from, to uint64) (pages uint64, known bool) {
+	start, pageSize := w.Offset, uint64(unix.Getpagesize())
+	for _, b := range w.listed {
+		if first, end := max(start, from), min(start+b.size, to); first < end {
+			pages += (b.address+end-start-1)/pageSize - (b.address+first-start)/pageSize + 1
+		}
+		start += b.size
+	}
+	return pages, w.listed != nil
 }
 
 // CurrentWrite reports false if the thread is running, is in another call, or cannot be seen.
 func CurrentWrite(thread uint32) (Write, bool) {
-	return ParseSystemCall(read(thread, "syscall")).asWrite(func(name string) string { return read(thread, name) })
+	call := ParseSystemCall(read(thread, "syscall"))
+	w, found := call.asWrite(func(name string) string { return read(thread, name) })
+	if found && w.Buffers > 1 {
+		w.listed = call.listedBuffers(thread)
+	}
+	return w, found
 }
 
 // asWrite takes a function that reads the calling thread's files in procfs.

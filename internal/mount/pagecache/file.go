@@ -156,6 +156,13 @@ func (f *File) IsDirect(handle uint64) bool {
 	return f.handles[handle].Direct
 }
 
+// IsMappable reports whether a handle allows a shared mapping that can be written.
+func (f *File) IsMappable(handle uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.handles[handle].Mappable
+}
+
 // IsByChoice reports whether a handle is cached, though it could have been direct.
 func (f *File) IsByChoice(handle uint64) bool {
 	f.mu.Lock()

@@ -33,11 +33,6 @@ func testReadAboveRemoved(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/sq1/notes", "sq1")
 }
 
-func TestAMountThatCannotReachItselfCutsNoUnseenWrite(t *testing.T) {
-	needRoot(t)
-	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) { testWriteOnDetachedMount(t, startInContainers(t)) })
-}
-
 func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
 	t.Parallel()
 	needRoot(t)

@@ -247,3 +247,24 @@ func testCrossedCopies(t *testing.T, d dirs, flags int) {
 		})
 	}
 }
+
+func TestAPauseOfAnotherMapperCostsNoMappedWrite(t *testing.T) {
+	testStoreBesidePausedWriter(t, os.O_RDWR)
+}
+
+func testStoreBesidePausedWriter(t *testing.T, flags int) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine, theirs := cluster.MountPath(0)+"/slots", cluster.MountPath(1)+"/slots"
+	write(t, mine, "..")
+	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, flags)
+	if flags == os.O_RDWR {
+		mapShared(t, other, page)[1] = 'b'
+	} else {
+		writeAt(t, other, 1, "b")
+	}
+	check(t, cluster.Pause(secondMount))
+	stored := beginStore(t, memory, 'a')
+	time.Sleep(5 * time.Second) // A reader would have its page by now.
+	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
+	wantFile(t, theirs, "ab")
+}

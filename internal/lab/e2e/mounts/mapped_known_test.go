@@ -6,9 +6,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"runtime"
-	"slices"
-	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,27 +80,29 @@ func TestAMapperCanBeKilledDuringAnOutage(t *testing.T) {
 	})
 }
 
-func TestAStalledWritevTakesNoFinishedWriteAlong(t *testing.T) {
-	known.RacyBug(t, "stalled-writev-takes-earlier-writes-along", func(t *testing.T) {
-		playAll(t, scenario{"overwrite", func(t *testing.T, d dirs) {
-			write(t, d.a+"/frame", strings.Repeat(".", 100*page))
-			file, done := open(t, d.a+"/frame", os.O_WRONLY), open(t, d.a+"/done", os.O_CREATE|os.O_WRONLY)
-			source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-			check(t, err)
-			awaitStall, resume := stallAt(t, source)
-			written := make(chan error)
-			go func() {
-				runtime.LockOSThread()
-				_, first := unix.Pwrite(int(file.Fd()), []byte(strings.Repeat("x", page)), 0)
-				_, second := unix.Pwritev(int(file.Fd()), slices.Repeat([][]byte{source}, 100), 0)
-				written <- errors.Join(first, second)
-			}()
-			awaitStall()
-			writeAt(t, done, 0, "done")
-			err = errors.Join(done.Sync(), os.Mkdir(d.b+"/.snap/done", 0o755))
-			resume()
-			check(t, errors.Join(err, <-written))
-			wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
+func TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs(t *testing.T) {
+	needRoot(t)
+	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) {
+		proc := t.TempDir()
+		check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
+		defer unix.Unmount(proc, unix.MNT_DETACH)
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
+			if node.Kind == local.Mount {
+				cmd.SysProcAttr.Cloneflags, cmd.Args = syscall.CLONE_NEWPID, append(cmd.Args, "--host-proc", proc)
+			}
 		}})
+		check(t, unix.Unmount(proc, unix.MNT_DETACH))
+		testWriteOnDetachedMount(t, cluster)
 	})
+}
+
+func TestAnUnseenWriterThatDiesLeavesItsFileUnfinished(t *testing.T) {
+	needRoot(t)
+	known.RacyBug(t, "unseen-death-leaves-a-finished-file", func(t *testing.T) {
+		testEndOfMapper(t, startInContainers(t).MountPath(0), "store(); die()", true)
+	})
+}
+
+func TestAPauseOfAPlainWriterCostsNoMappedWrite(t *testing.T) {
+	known.RacyBug(t, "promise-short-pause-costs-another-mount-its-write", func(t *testing.T) { testStoreBesidePausedWriter(t, os.O_WRONLY) })
 }

@@ -304,3 +304,32 @@ func testWriteBackBesideCachedWrite(t *testing.T, d dirs) {
 		t.Errorf("the snapshot's pages begin with %q and %q", got[0], got[page])
 	}
 }
+
+func TestAStalledWritevTakesNoFinishedWriteAlong(t *testing.T) {
+	playAll(t, scenario{"overwrite", func(t *testing.T, d dirs) {
+		write(t, d.a+"/frame", strings.Repeat(".", 100*page))
+		file, done := open(t, d.a+"/frame", os.O_WRONLY), open(t, d.a+"/done", os.O_CREATE|os.O_WRONLY)
+		source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		check(t, err)
+		awaitStall, resume := stallAt(t, source)
+		written := make(chan error)
+		go func() {
+			runtime.LockOSThread()
+			_, first := unix.Pwrite(int(file.Fd()), []byte(strings.Repeat("x", page)), 0)
+			_, second := unix.Pwritev(int(file.Fd()), slices.Repeat([][]byte{source}, 100), 0)
+			written <- errors.Join(first, second)
+		}()
+		awaitStall()
+		writeAt(t, done, 0, "done")
+		err = errors.Join(done.Sync(), os.Mkdir(d.b+"/.snap/done", 0o755))
+		resume()
+		check(t, errors.Join(err, <-written))
+		wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
+	}})
+}
+
+func TestAMountThatCannotReachItselfCutsNoUnseenWrite(t *testing.T) {
+	needRoot(t)
+	needHostProc(t)
+	testWriteOnDetachedMount(t, startInContainers(t))
+}

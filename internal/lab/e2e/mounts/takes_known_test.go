@@ -42,28 +42,3 @@ func TestAFrameThatIsRemovedWithItsDirectoryAndRenderedAgainMixesATake(t *testin
 		}
 	})
 }
-
-func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
-	labtest.NeedTool(t, "python3")
-	known.Bug(t, "unseen-death-leaves-a-finished-file", func(t *testing.T) {
-		shot := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0)
-		labtest.Shell(t, shot, `python3 -c "
-import ctypes, os
-f, mmap = os.open('sim.1.abc', os.O_RDWR | os.O_CREAT), ctypes.CDLL(None).mmap
-os.write(f, bytes(100))
-mmap.restype = ctypes.c_void_p
-pages = mmap(None, 100, 3, 1, f, ctypes.c_long(0))
-os.close(f)
-ctypes.memset(pages, 1, 50)
-os.kill(os.getpid(), 9)" || true`)
-		wanted, err := frames.ParseSet("1")
-		check(t, err)
-		for range 300 { // Word of a close takes a moment.
-			report, err := control.Survey(shot, client.Snapshot{}, frames.Options{Range: wanted, Trust: frames.Patterns{"*.abc"}})
-			if check(t, err); report.Ready {
-				t.Fatal("half a cache is safe")
-			}
-			time.Sleep(100 * time.Millisecond)
-		}
-	})
-}

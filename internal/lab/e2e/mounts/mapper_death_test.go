@@ -1,0 +1,76 @@
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
+	t.Parallel()
+	var scenarios []scenario
+	for steps, unfinished := range map[string]bool{
+		"close(); store(); die()":          true,
+		"store(); close(); die()":          true,
+		"close(); store(); msync(); die()": true,
+		"close(); store()":                 false,
+		"store(); unmap(); close(); die()": false,
+	} {
+		scenarios = append(scenarios, scenario{steps, func(t *testing.T, d dirs) { testEndOfMapper(t, d.a, steps, unfinished) }})
+	}
+	playAll(t, scenarios...)
+}
+
+// testEndOfMapper reaps the mapper late, since older kernels then forget how it has ended.
+func testEndOfMapper(t *testing.T, shot, steps string, unfinished bool) {
+	labtest.NeedTool(t, "python3")
+	labtest.Shell(t, shot, `python3 -c "
+import ctypes, os, time
+if child := os.fork():
+    os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
+    time.sleep(1)
+    os._exit(os.WEXITSTATUS(os.wait()[1]))
+f, c = os.open('sim.1.abc', os.O_RDWR | os.O_CREAT), ctypes.CDLL(None)
+os.write(f, bytes(100))
+c.mmap.restype = ctypes.c_void_p
+pages = ctypes.c_void_p(c.mmap(None, 100, 3, 1, f, ctypes.c_long(0)))
+close, store, die = lambda: os.close(f), lambda: ctypes.memset(pages, 1, 50), lambda: os.kill(os.getpid(), 9)
+msync, unmap = lambda: c.msync(pages, 100, 4), lambda: c.munmap(pages, 100)
+`+steps+`"`)
+	labtest.Eventually(t, 10*time.Second, func() error {
+		if files, err := control.Unfinished(shot); err != nil || len(files) > 0 != unfinished {
+			return fmt.Errorf("%v are unfinished: %w", files, err)
+		}
+		return nil
+	})
+}
+
+// Each file used to take half a second.
+func TestAKilledWriterOfManyFilesEndsDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	labtest.NeedTool(t, "python3")
+	cluster, meta := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}), local.Node{Kind: local.Meta}
+	writer := exec.Command("python3", "-uc", `
+import os, sys
+files = [os.open(f"{sys.argv[1]}/{i}.log", os.O_CREAT | os.O_WRONLY) for i in range(60)]
+while True:
+    for f in files: os.write(f, b"x")
+    print()
+    input()`, cluster.MountPath(0))
+	orders, err := writer.StdinPipe()
+	answers, answersErr := writer.StdoutPipe()
+	check(t, errors.Join(err, answersErr, writer.Start()))
+	_, err = answers.Read(make([]byte, 1))
+	check(t, errors.Join(err, cluster.Pause(meta)))
+	defer cluster.Resume(meta)
+	fmt.Fprintln(orders)
+	time.Sleep(500 * time.Millisecond) // If it has not written by then, the test only shows less.
+	check(t, writer.Process.Kill())
+	within(t, 15*time.Second, "the exit", func() error { _ = writer.Wait(); return nil })
+}

@@ -1,0 +1,74 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/internal/mount/caller"
+)
+
+// A process that has closed a file and kept a mapping of it sends no FLUSH as it dies, and the RELEASE names no process.
+// So a handle watches those that may have it mapped, and asks at its end how they have ended.
+
+// mapsLimit bounds a look at the mappings of a process that is closing a file, since that may be an exec.
+const mapsLimit = 100 * time.Millisecond
+
+// mapsForWriting reports whether the caller has a shared, writable mapping of the request's file.
+func (r *request) mapsForWriting(limit time.Duration) (maps, known bool) {
+	thread, device, inode := r.caller.Pid, r.kernel.Number(), inodeNumber(r.node.ID)
+	r.kernel.Relieve()
+	return within(limit, func() (bool, bool) { return caller.MapsForWriting(thread, device, inode) })
+}
+
+func (f *fileSystem) watchMapper(a *audience, process uint32) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if process == 0 || len(a.mappers) >= maxCrew || a.indexOfMapperLocked(process) >= 0 {
+		return
+	}
+	if exit := f.exits.Watch(process); exit != nil {
+		a.mappers = append(a.mappers, exit)
+	}
+}
+
+func (a *audience) indexOfMapperLocked(process uint32) int {
+	return slices.IndexFunc(a.mappers, func(exit *caller.Exit) bool { return exit.Process == process })
+}
+
+// noteCloseByMapper watches a process from its close on only if it has kept a mapping. One that has no pages yet is found by its first fill.
+func (r *request) noteCloseByMapper(in *fuse.FlushIn) {
+	if !r.node.mapped.MayHaveWrites() || !r.node.pages.IsMappable(in.Fh) {
+		return
+	}
+	a, process := r.audienceOf(in.Fh), caller.Process(in.Pid)
+	a.mu.Lock()
+	isKnown := slices.Contains(a.crew, process) || a.indexOfMapperLocked(process) >= 0
+	a.mu.Unlock()
+	if !isKnown { // Most are children between a fork and an exec.
+		return
+	}
+	if maps, _ := r.mapsForWriting(mapsLimit); maps {
+		r.watchMapper(a, process)
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i := a.indexOfMapperLocked(process); i >= 0 {
+		r.exits.Forget(a.mappers[i])
+		a.mappers = slices.Delete(a.mappers, i, i+1)
+	}
+}
+
+// forgetMappers reports whether a signal has ended any of a handle's.
+func (f *fileSystem) forgetMappers(a *audience) (died bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, exit := range a.mappers {
+		died = died || exit.IsBySignal()
+		f.exits.Forget(exit)
+	}
+	a.mappers = nil
+	return died
+}
