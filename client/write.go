@@ -138,6 +138,13 @@ func (f *File) noteChangeLocked(s *session, ch *writelog.Change, was uint64, wha
 // Truncate sets the file's size. Like a write, it is committed later.
 func (f *File) Truncate(ctx context.Context, size uint64) error { return f.resize(ctx, size, true) }
 
+type withinKey struct{}
+
+// Within keeps a Truncate from being committed before a run has returned.
+func Within(ctx context.Context, run Run) context.Context {
+	return context.WithValue(ctx, withinKey{}, run)
+}
+
 // Extend is Truncate that never shortens the file, whoever else writes it.
 func (f *File) Extend(ctx context.Context, size uint64) error { return f.resize(ctx, size, false) }
 
@@ -163,6 +170,9 @@ func (f *File) resizeLocked(ctx context.Context, size uint64, mayShorten bool) e
 
 func (f *File) logSizeLocked(ctx context.Context, s *session, size uint64, what edit) {
 	was := f.inode.size()
+	if call, has := ctx.Value(withinKey{}).(Run); has {
+		s.log.KeepWith(f.inode, call)
+	}
 	ch := s.log.Truncate(f.inode, f, size)
 	ch.DropPrivileges(privilegesToDrop(ctx))
 	f.client.noteGap(ch, was, size)

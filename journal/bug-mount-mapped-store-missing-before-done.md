@@ -22,7 +22,7 @@ A change waits for another client's lease on a mapped file, however long that ta
 on the same mount may then wait too. But a fault may cost time, and not a right answer. A snapshot itself still gives up, and then lacks only unconfirmed writes.
 
 Other users' changes [now wait too](bug-limit-done-without-other-users-mapped-write.md). What is left:
-- A truncation by `truncate` or `ftruncate` cannot follow the mapped writes to its own file. The kernel blocks that file's write-backs until the answer.
+- A truncation does not follow the mapped writes to its own file if it is by path and cannot be traced, if it is by descriptor and keeps the size, or if those writes are so many that the log must be cut among them.
   It does follow those to other files, except that of two such changes at once, the later does not wait for the earlier one's file.
 - Before Linux 6.16, writes whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
 - The order among mapped writes. The kernel does not record it.
@@ -48,6 +48,10 @@ Nothing hung, and none of 4,600 snapshots had half a write or a marker without i
 At most 2,048 files are now synced at once (`TestManyWaitsTogetherTakeABoundedNumberOfThreads`). Beyond that, a snapshot through that mount waits its turn too.
 
 A cached write now follows the mapped writes to its own file too (`TestASynchronousWriteFollowsMappedWritesToItsOwnFile`). The kernel holds up only the piece's own pages, so the mount syncs those around them,
-at the cost of one more open for each piece. For a truncation, `FUSE_NOTIFY_RETRIEVE` was weighed and not built: a page that is still being filled could pass for a written one. Holding the commit back until a marker is left to try.
+at the cost of one more open for each piece. For a truncation, `FUSE_NOTIFY_RETRIEVE` was weighed and not built: a page that is still being filled could pass for a written one.
 
-`TestATruncationFollowsMappedWritesToItsOwnFile` is marked. The case of kernels before 6.16 has no test, since it needs such a kernel.
+**Truncations** The kernel blocks a file's write-backs until the answer. So a call by path gets ESTALE, and waits for them during its second walk. One by descriptor is committed only after a marker,
+since the kernel writes the pages back before it unlocks the file (`internal/mount/mapped_truncation.go`). Other commits wait that long.
+`TestATruncationFollowsMappedWritesToItsOwnFile` has both. It used to demand that a snapshot had the store after an `ftruncate` that nothing had confirmed. It now demands that after a `truncate`, and that no size is ever seen without its store.
+
+`TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile` is marked. The case of kernels before 6.16 has no test, since it needs such a kernel.

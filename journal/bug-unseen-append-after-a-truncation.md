@@ -1,6 +1,6 @@
 # An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** a developer (a model), by reading.
 
@@ -10,6 +10,10 @@ The same call also lands at the former end if another mount has left a gap since
 
 **Cause** The kernel makes it a write at its own idea of the end. The mount refuses such a write only if it would cover [written bytes](bug-mount-append-goes-to-wrong-place.md).
 
-**What is left to try** Refusing this one with EINTR too, and lowering the kernel's size under the inode's lock. The mount would have to measure that size first, since its bounds are wide after a truncation. Refusing a write into a gap was tried, and fails programs that fill adjoining ranges.
+**Fix** For a piece beyond the true end, the mount measures the kernel's size. If the piece begins there, and the host's procfs shows no plain write, it gets EINTR and the size is lowered. Either kind of call is then right when it is repeated.
 
-**Test** `TestAnUnseenAppendFollowsAnotherMountsTruncation` is expected to fail.
+**What is left** The gap. Refusing a write into one was tried, and fails programs that fill adjoining ranges.
+
+**Test** `TestAnUnseenAppendFollowsAnotherMountsTruncation`. `TestAnUnseenAppendFollowsAnotherMountsGap` is expected to fail.
+
+**Cost** Where no procfs shows the call, a plain write at the former end of a file that another mount has shortened gets EINTR too.

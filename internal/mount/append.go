@@ -10,6 +10,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/mount/pagecache"
 )
 
 // pwritev2 can make one call an append, or no append, and FUSE does not pass that on. The kernel turns an append into
@@ -17,8 +18,8 @@ import (
 //
 // All pieces of an append follow the first, whatever size the kernel is told meanwhile. So a piece that continues a possible append is one too.
 //
-// If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes.
-// It tells the kernel that end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
+// If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes,
+// or land beyond an end that it has lowered. It tells the kernel that end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
 
 var errMayAppend = errors.New("a write that may be an append would cover another mount's bytes")
 
@@ -40,6 +41,9 @@ func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bo
 		if byDescriptor || mayBeginCall && !atEnd || !mayBeginCall && !follows || isOwn {
 			return byDescriptor, nil
 		}
+		if mayBeginCall && r.isAtShortenedEnd(in) {
+			return false, r.refuseUnlessPlain(in)
+		}
 		var err error // Programs that write adjoining ranges send just such a piece.
 		if inGap, err = r.files.get(in.Fh).MayBeGap(r.ctx, in.Offset, int(in.Size)); inGap || err != nil {
 			return false, err
@@ -55,7 +59,22 @@ func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bo
 	}
 }
 
-// refuseUnlessPlain judges a piece that may be an append at a former end, and would cover another client's bytes.
+// isAtShortenedEnd reports whether a piece begins at the kernel's end of the file, and another client has made that shorter.
+func (r *request) isAtShortenedEnd(in *fuse.WriteIn) bool {
+	if attr, err := r.files.get(in.Fh).Stat(r.ctx, client.Recent); err != nil || attr.Size >= in.Offset {
+		return false
+	}
+	r.kernel.Relieve()
+	gauge, err := kernelInode{r.fileSystem, r.node}.OpenGauge()
+	if err != nil { // Then the size cannot be lowered either, and the call would be refused for ever.
+		return false
+	}
+	defer gauge.Close()
+	size, err := gauge.Size()
+	return err == nil && size == in.Offset
+}
+
+// refuseUnlessPlain judges a piece that may be an append at a former end, and would cover another client's bytes or leave a gap.
 func (r *request) refuseUnlessPlain(in *fuse.WriteIn) error {
 	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
 		return errMayAppend
@@ -85,6 +104,11 @@ func (r *request) settleEnd(in *fuse.WriteIn, before endEstimate, taken int, err
 // catchUpPast tells the kernel the true end, so that a later write at a former one is taken for no append.
 func (f *fileSystem) catchUpPast(ctx context.Context, n *node, offset uint64) {
 	r := request{fileSystem: f, ctx: ctx}
+	if attr, err := f.client.Stat(ctx, n.ID, client.Recent); err == nil && attr.Size < offset {
+		// This needs the node's lock. Until it is done, the call is refused again.
+		go func() { _ = n.pages.Follow(f.ctx, attr, pagecache.Need{Size: true}) }()
+		return
+	}
 	if r.catchUp(n, client.Recent); n.pages.Reaches(offset + 1) {
 		n.runs.noteAtLeast(offset + 1) // The kernel may have ignored the last size that it was told.
 	}

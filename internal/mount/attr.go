@@ -230,7 +230,10 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	handle, _ := in.GetFh()
 	r.attribute(handle)
 	_, resizes := in.GetSize()
-	if resizes {
+	if resizes && r.sendsTruncationBack(in) {
+		r.waitsUnlocked = true
+		return r.stale()
+	} else if resizes {
 		_ = r.awaitMappedWritesOfOthers() // It fails only once ctx has ended.
 	} else if r.waitsUnlocked = r.awaitMappedWritesOrLeave(opSetAttr); r.waitsUnlocked {
 		return r.stale()
@@ -266,7 +269,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 		r.dropPrivileges()
 	}
 	if file := r.files.get(handle); byHandle && file != nil && change.Size != nil {
-		if err := file.Truncate(r.ctx, *change.Size); err != nil {
+		if err := file.Truncate(r.truncationContext(change), *change.Size); err != nil {
 			return attr, err
 		}
 		change.Size = nil

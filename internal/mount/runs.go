@@ -59,6 +59,7 @@ type run struct {
 	answered time.Time
 	// unordered says that the pieces do not follow each other, as those of an asynchronous write need not, or that a write-back is among them.
 	unordered bool
+	truncates bool // It is a truncation, with its write-backs. Any piece comes after its end.
 
 	// start and firstEnd bound the first piece. lengthens says that the kernel's size was below firstEnd when that came.
 	start, firstEnd uint64
@@ -86,7 +87,7 @@ func (r *request) beginPiece(in *fuse.WriteIn, short bool) *run {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	c := all.current
-	if c != nil && (c.inFlight > 0 || c.unordered) {
+	if c != nil && !c.truncates && (c.inFlight > 0 || c.unordered) {
 		c.unordered = true
 	} else if c == nil || c.handle != in.Fh || c.thread != in.Pid || c.end != in.Offset {
 		c = &run{fs: r.fileSystem, node: r.node, handle: in.Fh, thread: in.Pid, start: in.Offset, firstEnd: end}

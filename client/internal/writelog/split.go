@@ -212,14 +212,19 @@ func (l *Log) beginSplitWrite(handle Handle, w *splitWrite) {
 // Until the run has a piece, its split write has the run itself for a handle.
 func (l *Log) WriteBack(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
 	l.wroteBack = time.Now()
-	isNew := p.Call != nil
+	l.KeepWith(p.Inode, p.Call)
+	return l.Write(p.Inode, p.Handle, offset, data, copies)
+}
+
+// KeepWith precedes a change that no cut may follow until a call has returned. That may be nil.
+func (l *Log) KeepWith(inode Inode, call Call) {
+	isNew := call != nil
 	for _, w := range l.splitWrites {
-		isNew = isNew && w.call != p.Call
+		isNew = isNew && w.call != call
 	}
 	if isNew {
-		l.beginSplitWrite(p.Call, &splitWrite{inode: p.Inode, call: p.Call})
+		l.beginSplitWrite(call, &splitWrite{inode: inode, call: call})
 	}
-	return l.Write(p.Inode, p.Handle, offset, data, copies)
 }
 
 // PieceAnswered ends the handle's split write, unless another piece may follow.

@@ -163,20 +163,11 @@ func TestThatReadersMappingSeesAStoreAtOnce(t *testing.T) {
 	})
 }
 
-func TestAnUnseenAppendFollowsAnotherMountsTruncation(t *testing.T) {
+func TestAnUnseenAppendFollowsAnotherMountsGap(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	known.Bug(t, "unseen-append-after-a-truncation", func(t *testing.T) {
-		playInContainers(t, scenario{"append", func(t *testing.T, d dirs) {
-			file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY)
-			check(t, errors.Join(appendByFlag(file, []byte("old")), file.Sync(), os.Truncate(d.b+"/log", 0)))
-			err := appendByFlag(file, []byte("new"))
-			for errors.Is(err, syscall.EINTR) {
-				err = appendByFlag(file, []byte("new"))
-			}
-			check(t, errors.Join(err, file.Close()))
-			wantFile(t, d.b+"/log", "new")
-		}})
+		playInContainers(t, writeAfterTruncation("append", 0, 9, appendByFlag, "old\x00\x00\x00\x00\x00\x00new"))
 	})
 }
 
@@ -206,4 +197,27 @@ func TestAMappingShowsNoStalledAppendAtAFormerEnd(t *testing.T) {
 			})
 		}})
 	})
+}
+
+func TestAnUnseenAppendFollowsAnotherMountsTruncation(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	plain := func(file *os.File, data []byte) error { _, err := file.WriteAt(data, 3); return err }
+	playInContainers(t, writeAfterTruncation("append", 0, 0, appendByFlag, "new"),
+		writeAfterTruncation("synchronous", os.O_SYNC, 1, appendByFlag, "onew"),
+		writeAfterTruncation("no append", 0, 0, plain, "\x00\x00\x00new"))
+}
+
+func writeAfterTruncation(name string, flags int, size int64, put func(*os.File, []byte) error, want string) scenario {
+	return scenario{name, func(t *testing.T, d dirs) {
+		file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|flags)
+		check(t, errors.Join(appendByFlag(file, []byte("old")), file.Sync(), os.Truncate(d.b+"/log", size)))
+		within(t, time.Minute, "the write", func() (err error) {
+			for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
+				err = put(file, []byte("new"))
+			}
+			return errors.Join(err, file.Close())
+		})
+		wantFile(t, d.b+"/log", want)
+	}}
 }

@@ -44,9 +44,9 @@ func TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange(t *testing.T) 
 	})
 }
 
-func TestATruncationFollowsMappedWritesToItsOwnFile(t *testing.T) {
+func TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile(t *testing.T) {
 	known.RacyBug(t, "mount-mapped-store-missing-before-done", func(t *testing.T) {
-		testChangeOfMappedFile(t, func(file *os.File) error { return file.Truncate(page) })
+		playInContainers(t, scenario{"truncate", testTruncationByPath})
 	})
 }
 
