@@ -145,6 +145,7 @@ func (c *Client) holdUpForMappedWritesLocked(mappers []*File) {
 // stores the tick of the first write-back since it was opened, or since all of them were last confirmed.
 func (f *File) noteWriteBackLocked() {
 	first, now := !f.inode.hasMappedChanges(), f.client.tree.Stamp().Tick
+	f.inode.writtenBackAt = now
 	for _, mapper := range f.inode.mappers {
 		if first || mapper.writtenBackAt == 0 {
 			mapper.writtenBackAt = now

@@ -20,14 +20,17 @@ type inode struct {
 	lent               lentPages
 
 	handles    int
-	receivers  int      // The handles that were opened under a reservation.
-	writers    int      // The handles that may write.
-	fenced     int      // Those that could until a session was lost.
-	overtaken  uint64   // Writers that were opened before this position have failed. See overtake.
-	unfinished bool     // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
-	abandoning int      // The calls of File.Abandon that are under way.
-	unclosed   bool     // No writer has called close(2) since this client's last change.
-	restarts   uint64   // How often this client has emptied it.
+	receivers  int    // The handles that were opened under a reservation.
+	writers    int    // The handles that may write.
+	fenced     int    // Those that could until a session was lost.
+	overtaken  uint64 // Writers that were opened before this position have failed. See overtake.
+	unfinished bool   // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
+	abandoning int    // The calls of File.Abandon that are under way.
+	unclosed   bool   // No writer has called close(2) since this client's last change.
+	restarts   uint64 // How often this client has emptied it.
+
+	writtenBackAt uint64 // The tick of its latest write-back.
+
 	marking    *error   // Where the request for a mark that is under way leaves its error.
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.

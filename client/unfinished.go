@@ -81,7 +81,7 @@ func (f *File) Abandon(ctx context.Context, counts func(name string) bool) {
 	c, n := f.client, f.inode
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if f.checkLocked() != nil || !n.unfinished || !f.created && f.writes == 0 && f.writtenBackAt == 0 || !counts(string(n.Record().Name)) {
+	if f.checkLocked() != nil || !n.unfinished || !f.mayHaveWrittenLocked() || !counts(string(n.Record().Name)) {
 		return
 	}
 	s := c.session
@@ -89,6 +89,31 @@ func (f *File) Abandon(ctx context.Context, counts func(name string) bool) {
 		n.abandoning++
 	}
 	for n.abandoning > 0 && c.await(ctx, n.changed.next()) == nil {
+	}
+}
+
+// MayHaveWritten reports whether the handle has changed the file, or a write-back counts against it.
+func (f *File) MayHaveWritten() bool {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.mayHaveWrittenLocked()
+}
+
+func (f *File) mayHaveWrittenLocked() bool { return f.created || f.writes > 0 || f.writtenBackAt != 0 }
+
+// DisownWriteBacks lets none so far count against the handle, if a function then finds that its program has stored nothing.
+func (f *File) DisownWriteBacks(hasStoredNothing func() bool) {
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	latest := n.writtenBackAt
+	if f.writtenBackAt == 0 || f.closed {
+		return
+	}
+	c.mu.Unlock()
+	disowns := hasStoredNothing()
+	if c.mu.Lock(); disowns && latest == n.writtenBackAt && !n.hasMappedChanges() {
+		f.writtenBackAt = 0
 	}
 }
 

@@ -29,7 +29,8 @@ const maxHiddenFlushes = 8
 
 // audience is who might hear of a handle's loss.
 type audience struct {
-	opener *client.Origin // Nil in a snapshot.
+	opener     *client.Origin // Nil in a snapshot.
+	bystanders []bystander    // As of the open.
 
 	mu sync.Mutex
 	// author is the process whose thread has made the latest accepted write, or else has opened the handle.
@@ -67,6 +68,9 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 		a.crew = []uint32{a.author}
 		r.files.get(handle).KnowFrames(frames.IsRendered)
 		r.files.get(handle).MappedBy(a.author)
+	}
+	if flags&syscall.O_ACCMODE == syscall.O_RDWR && flags&syscall.O_TRUNC == 0 {
+		a.bystanders = r.findBystanders(handle)
 	}
 	r.audiences.Store(handle, a)
 }

@@ -67,6 +67,9 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	r.noteCloseByMapper(in)
 	r.prepareUnlockAll(file, in.LockOwner)
 	err := cmp.Or(r.awaitUsualNode(), file.Flush(r.ctx))
+	if err == nil {
+		r.audienceOf(in.Fh).acquitBystanders()
+	}
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
 	}

@@ -160,3 +160,23 @@ func isMapped(thread uint32, mapName string, id uint32) bool {
 	}
 	return false
 }
+
+// Faults counts the page faults of a process's threads, and of the children that it has reaped.
+func Faults(process uint32) (count uint64, known bool) {
+	const first, last = 10, 13
+	text := read(process, "../../stat")
+	all := stat(strings.Fields(text[strings.LastIndexByte(text, ')')+1:]))
+	for number := first; number <= last; number++ {
+		count += all.value(number)
+	}
+	return count, len(all) > 0
+}
+
+// IsChildless reports whether a process is seen to have no child.
+func IsChildless(process uint32) bool {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", process)) // It fails only for a malformed pattern.
+	return len(lists) > 0 && !slices.ContainsFunc(lists, func(list string) bool {
+		children, err := os.ReadFile(list)
+		return err != nil || len(children) > 0
+	})
+}

@@ -190,6 +190,18 @@ func (f *File) MappableHandle() (newest uint64, found bool) {
 	return newest, newest != 0
 }
 
+// MappableHandles returns all of them.
+func (f *File) MappableHandles() (all []uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for handle, how := range f.handles {
+		if how.Mappable {
+			all = append(all, handle)
+		}
+	}
+	return all
+}
+
 // HasPlainWriter reports whether any handle was opened for writing, without O_APPEND.
 func (f *File) HasPlainWriter() bool {
 	return f.hasHandle(func(how Access) bool { return how.Writes && !how.Appends })

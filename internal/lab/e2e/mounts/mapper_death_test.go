@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,10 @@ pages = ctypes.c_void_p(c.mmap(None, 100, 3, 1, f, ctypes.c_long(0)))
 close, store, die = lambda: os.close(f), lambda: ctypes.memset(pages, 1, 50), lambda: os.kill(os.getpid(), 9)
 msync, unmap = lambda: c.msync(pages, 100, 4), lambda: c.munmap(pages, 100)
 `+steps+`"`)
+	wantUnfinishedIn(t, shot, unfinished)
+}
+
+func wantUnfinishedIn(t *testing.T, shot string, unfinished bool) {
 	labtest.Eventually(t, 10*time.Second, func() error {
 		if files, err := control.Unfinished(shot); err != nil || len(files) > 0 != unfinished {
 			return fmt.Errorf("%v are unfinished: %w", files, err)
@@ -73,4 +78,33 @@ while True:
 	time.Sleep(500 * time.Millisecond) // If it has not written by then, the test only shows less.
 	check(t, writer.Process.Kill())
 	within(t, 15*time.Second, "the exit", func() error { _ = writer.Wait(); return nil })
+}
+
+func TestAKilledViewerSpoilsNoFrameThatAnotherHasRewritten(t *testing.T) {
+	t.Parallel()
+	needProcfs(t)
+	labtest.NeedTool(t, "python3")
+	var scenarios []scenario
+	for steps, unfinished := range map[string]bool{
+		"pass;; pass": false, "m[0] = 1;; pass": true, "pass;; m[0] = 1": true,
+	} {
+		before, during, _ := strings.Cut(steps, ";; ")
+		scenarios = append(scenarios, scenario{steps, func(t *testing.T, d dirs) {
+			write(t, d.a+"/f.1.dat", "old")
+			labtest.Shell(t, d.a, `python3 -c "
+import mmap, os, signal
+view = lambda: mmap.mmap(os.open('f.1.dat', os.O_RDWR), 0)
+if not (viewer := os.fork()):
+    m = view(); m[0]; `+before+`; signal.raise_signal(signal.SIGSTOP)
+    `+during+`; signal.raise_signal(signal.SIGSTOP)
+os.waitpid(viewer, os.WUNTRACED)
+with view() as m:
+    if '`+during+`' != 'pass': os.kill(viewer, signal.SIGCONT); os.waitpid(viewer, os.WUNTRACED)
+    m[:] = b'new'
+os.kill(viewer, 9); os.wait()"`)
+			time.Sleep(time.Second) // Until word of the last close has come, any file is unfinished.
+			wantUnfinishedIn(t, d.a, unfinished)
+		}})
+	}
+	playAll(t, scenarios...)
 }
