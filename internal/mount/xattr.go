@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // capabilityXattr is never stored, so no write has to remove it.
@@ -18,7 +21,7 @@ const capabilityXattr = "security.capability"
 func isForeign(name string) bool { return strings.HasPrefix(name, "system.") && !acl.IsName(name) }
 
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if isForeign(name) {
+	if isForeign(name) && name != realm.OwnerXattr {
 		return 0, fuse.ENOTSUP
 	} else if name == capabilityXattr || name == acl.AccessName && f.hasNoACL(in) {
 		return 0, fuse.ENODATA
@@ -37,8 +40,19 @@ func (r *request) getXattr(name string) ([]byte, error) {
 		return r.getACL(name)
 	} else if r.node.ID == madeUp {
 		return nil, syscall.ENODATA
+	} else if name == realm.OwnerXattr {
+		return r.describeOwner()
 	}
 	return withinMaxAge(r, func(fresh client.Freshness) ([]byte, error) { return r.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
+}
+
+func (r *request) describeOwner() ([]byte, error) {
+	attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
+	if err != nil {
+		return nil, err
+	}
+	access, inherited, err := r.client.ACLs(r.ctx, r.node.ID, client.Recent)
+	return fmt.Appendf(nil, "%d:%d:%x:%x", attr.UID, attr.GID, sha256.Sum256([]byte(access)), sha256.Sum256([]byte(inherited))), err
 }
 
 // xattrNames includes the ACLs. It leaves out the attributes that a user of the library has given names under which no program could read them.
