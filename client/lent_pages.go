@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
@@ -34,6 +36,8 @@ const (
 // ErrGaveWay says that a fill has done nothing, and may begin again.
 var ErrGaveWay = errors.New("the fill has given way")
 
+var errMapperEnded = fmt.Errorf("the fill's program has ended: %w", syscall.EINTR)
+
 // lentPages is what the kernel has of a file that could be mapped for writing.
 type lentPages struct {
 	any    bool      // It may have some.
@@ -57,12 +61,25 @@ func (c *Client) OnReclaim(drop func(context.Context, Node)) {
 	c.dropPages = drop
 }
 
-type writableKey struct{}
+// Mapper has what BeginFill may ask about its program, once it has had to wait. Either function may be nil.
+type Mapper struct {
+	// IsWritable reports whether it has a writable mapping of the file. The fill then waits for a
+	// silent holder that could have one too, since such programs tend to write to the same pages.
+	IsWritable func() bool
+	// HasEnded ends the wait for a reservation. It is for a program whose end the context does not show.
+	HasEnded func() bool
+}
 
-// ForMapping gives BeginFill a way to find out whether its program has a writable mapping of the file. It then
-// waits for a silent holder that could have one too, since such programs tend to write to the same pages.
-func ForMapping(ctx context.Context, isWritable func() bool) context.Context {
-	return context.WithValue(ctx, writableKey{}, isWritable)
+type mapperKey struct{}
+
+// ForMapper returns a context for BeginFill.
+func ForMapper(ctx context.Context, m Mapper) context.Context {
+	return context.WithValue(ctx, mapperKey{}, m)
+}
+
+func mapperOf(ctx context.Context) Mapper {
+	m, _ := ctx.Value(mapperKey{}).(Mapper)
+	return m
 }
 
 // BeginFill comes before pages are read that a program could write through a mapping. It includes BeginMapping, and
@@ -74,7 +91,7 @@ func (f *File) BeginFill(ctx context.Context, giveWay <-chan struct{}) error {
 	// Whatever refuses a lease for a while makes the request for a mark wait, so one more try is worthwhile after that.
 	for range 2 {
 		refusal := f.awaitUnreservedToFillLocked(ctx, giveWay)
-		if errors.Is(refusal, ErrGaveWay) {
+		if errors.Is(refusal, ErrGaveWay) || errors.Is(refusal, errMapperEnded) {
 			c.reviewLocked(n)
 			return refusal
 		}
@@ -134,8 +151,7 @@ func (c *Client) resumeLendingLocked(n *inode) {
 // awaitLeaseToFillLocked returns nil also if the fill is to go on without the lease.
 func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct{}) (err error) {
 	c, n, began := f.client, f.inode, time.Now()
-	look, _ := ctx.Value(writableKey{}).(func() bool)
-	isWritable := false
+	look, isWritable := mapperOf(ctx).IsWritable, false
 	for err == nil && n.mayBeWritten() && (n.lease.state != held || n.lease.reclaim.closed) {
 		isRing, awaitsSource := c.ringLocked(n)
 		switch l := &n.lease; {

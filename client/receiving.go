@@ -78,8 +78,11 @@ func (f *File) awaitUnreservedToFillLocked(ctx context.Context, giveWay <-chan s
 		}
 		f.client.mu.Unlock()
 		err = backoff.Wait(ctx)
+		hasEnded := mapperOf(ctx).HasEnded != nil && mapperOf(ctx).HasEnded()
 		if f.client.mu.Lock(); err != nil {
 			return interrupted(ctx)
+		} else if hasEnded {
+			return errMapperEnded
 		}
 	}
 }

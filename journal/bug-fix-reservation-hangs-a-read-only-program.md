@@ -11,8 +11,9 @@
 **Cause** `awaitUnreservedToFillLocked` waits until the reservation ends. The fill is the kernel's read-ahead, which keeps the pages locked and the dead program's handle open. The mount looked only whether its caller was dying, and that had gone.
 
 **Fix** Any fill ends once its caller has gone. Whoever needs those pages then asks again, and the handle is released.
+A mount in a container looks every 2 s whether any process of the host still has the file for writing. The first version lacked that, and its test failed there.
 
-**What is left** While a living program has the file open with O_RDWR, every mapping of it on that mount waits. So it does after a kill, if the mount cannot see its callers. A `read` does not wait.
+**What is left** While a living program has the file open with O_RDWR, every mapping of it on that mount waits. So it does after a kill, in a container without the host's procfs. A `read` does not wait.
 Mappings of one inode share their pages, and FUSE tells of no store. So a page that the reader got could take [a store that nothing can save](bug-library-sync-drops-a-mapped-write.md).
 An inode of its own for the reader would [miss the stores](bug-second-inode-of-a-reader.md) that follow the reservation. A write-back that waited for its end would hold up all changes of that mount, which may be the receiver's.
 

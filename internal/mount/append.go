@@ -105,8 +105,8 @@ func (r *request) settleEnd(in *fuse.WriteIn, before endEstimate, taken int, err
 func (f *fileSystem) catchUpPast(ctx context.Context, n *node, offset uint64) {
 	r := request{fileSystem: f, ctx: ctx}
 	if attr, err := f.client.Stat(ctx, n.ID, client.Recent); err == nil && attr.Size < offset {
-		// This needs the node's lock. Until it is done, the call is refused again.
-		go func() { _ = n.pages.Follow(f.ctx, attr, pagecache.Need{Size: true}) }()
+		// The size must not fall under a repeat that has taken its offset from it. One that comes earlier is refused again.
+		go kernelInode{f, n}.WhileLocked(func() { _ = n.pages.Follow(f.ctx, attr, pagecache.Need{Size: true}) })
 		return
 	}
 	if r.catchUp(n, client.Recent); n.pages.Reaches(offset + 1) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
@@ -20,6 +21,27 @@ func (r *request) mapsForWriting(limit time.Duration) (maps, known bool) {
 	thread, device, inode := r.caller.Pid, r.kernel.Number(), inodeNumber(r.node.ID)
 	r.kernel.Relieve()
 	return within(limit, func() (bool, bool) { return caller.MapsForWriting(thread, device, inode) })
+}
+
+// hostSearchPause is the time between one fill's searches of the host's procfs.
+const hostSearchPause = 2 * time.Second
+
+// mapper describes the caller of a fill. A hidden one has ended if nobody is left who could have its handle.
+func (r *request) mapper(handle uint64) client.Mapper {
+	searched := time.Now()
+	return client.Mapper{
+		IsWritable: func() bool {
+			maps, known := r.mapsForWriting(lookLimit)
+			return maps || !known
+		},
+		HasEnded: func() bool {
+			if caller.IsVisible(r.caller.Pid) || !r.node.pages.IsMappable(handle) || time.Since(searched) < hostSearchPause {
+				return false
+			}
+			defer func() { searched = time.Now() }()
+			return !r.host.MayHaveWriter(r.kernel.Number(), inodeNumber(r.node.ID))
+		},
+	}
 }
 
 func (f *fileSystem) watchMapper(a *audience, process uint32) {

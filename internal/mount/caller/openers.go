@@ -1,9 +1,11 @@
 package caller
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,4 +43,29 @@ func leadsTo(link string, device, inode uint64) bool {
 	var file unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &file)
 	return err == nil && file.Ino == inode && unix.Mkdev(file.Dev_major, file.Dev_minor) == device
+}
+
+// MayHaveWriter reports false if no process has a descriptor of a file that was opened for writing, nor a mapping of one.
+// It reads the descriptors and the mappings of every process of the machine.
+func (h Host) MayHaveWriter(device, inode uint64) bool {
+	if fd, err := h.OpenWritten(device, inode); err == nil {
+		_ = unix.Close(fd) // It is only a path.
+		return true
+	}
+	file := fmt.Sprintf(" %02x:%02x %d ", unix.Major(device), unix.Minor(device), inode)
+	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // It fails only for a malformed pattern.
+	for _, process := range processes {
+		maps, _ := os.ReadFile(process + "/maps") // It may have gone.
+		for line := range strings.Lines(string(maps)) {
+			if !strings.Contains(line, file) {
+				continue
+			}
+			var start, end uint64
+			_, _ = fmt.Sscanf(line, "%x-%x", &start, &end) // The kernel has written it.
+			if link, err := os.Lstat(fmt.Sprintf("%s/map_files/%x-%x", process, start, end)); err != nil || link.Mode()&unix.S_IWUSR != 0 {
+				return true
+			}
+		}
+	}
+	return !h.ShowsAll()
 }
