@@ -66,7 +66,7 @@ type Mapper struct {
 	// IsWritable reports whether it has a writable mapping of the file. The fill then waits for a
 	// silent holder that could have one too, since such programs tend to write to the same pages.
 	IsWritable func() bool
-	// HasEnded ends the wait for a reservation. It is for a program whose end the context does not show.
+	// HasEnded ends a mappable handle's wait for a reservation. It is for a program whose end the context does not show.
 	HasEnded func() bool
 }
 

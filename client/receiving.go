@@ -78,7 +78,7 @@ func (f *File) awaitUnreservedToFillLocked(ctx context.Context, giveWay <-chan s
 		}
 		f.client.mu.Unlock()
 		err = backoff.Wait(ctx)
-		hasEnded := mapperOf(ctx).HasEnded != nil && mapperOf(ctx).HasEnded()
+		hasEnded := f.mappable && mapperOf(ctx).HasEnded != nil && mapperOf(ctx).HasEnded()
 		if f.client.mu.Lock(); err != nil {
 			return interrupted(ctx)
 		} else if hasEnded {

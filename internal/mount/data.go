@@ -46,7 +46,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		if r.node.pages.IsMappable(in.Fh) {
 			f.watchMapper(f.audienceOf(in.Fh), caller.Process(in.Pid))
 		}
-		n, err = r.readPages(in.Fh, buffer, in.Offset)
+		n, err = r.readPages(file, buffer, in.Offset)
 	}
 	if errors.Is(err, client.ErrGaveWay) {
 		return nil, device.Restart // It waits again after the hold, perhaps in another program.

@@ -16,13 +16,13 @@ import (
 const givingWayTime = 40 * time.Millisecond
 
 // readPages fills pages of a live file.
-func (r *request) readPages(handle uint64, buffer []byte, offset uint64) (int, error) {
-	file, node, pages := r.files.get(handle), r.node, spans.At(offset, buffer)
+func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
+	node, pages := r.node, spans.At(offset, buffer)
 	var basis client.Basis
 	n, err := node.pages.Fill(r.ctx, pages, func() (_ int, err error) {
 		if node.mapped.IsMappable() {
 			r.noteMapper()
-			if node.pages.Stall(pages, func() { err = r.beginFill(file, handle) }); err != nil {
+			if node.pages.Stall(pages, func() { err = r.beginFill(file) }); err != nil {
 				return 0, err
 			}
 			defer file.EndFill()
@@ -40,12 +40,12 @@ func (r *request) readPages(handle uint64, buffer []byte, offset uint64) (int, e
 
 // beginFill gives way to a remount's hold, or mounts that take turns at a file would never leave a still moment. But a hold
 // lets the fill come again while the node is busy, and what keeps it so may need these pages. So now and then one goes on.
-func (r *request) beginFill(file *client.File, handle uint64) error {
+func (r *request) beginFill(file *client.File) error {
 	giveWay, since := r.kernel.HoldBegun(), &r.node.givesWaySince
 	if began := since.Load(); began != nil && time.Since(*began) > givingWayTime {
 		giveWay = nil
 	}
-	err := file.BeginFill(client.ForMapper(r.ctx, r.mapper(handle)), giveWay)
+	err := file.BeginFill(client.ForMapper(r.ctx, r.mapper()), giveWay)
 	if errors.Is(err, client.ErrGaveWay) {
 		since.CompareAndSwap(nil, new(time.Now()))
 	} else {

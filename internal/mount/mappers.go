@@ -27,7 +27,7 @@ func (r *request) mapsForWriting(limit time.Duration) (maps, known bool) {
 const hostSearchPause = 2 * time.Second
 
 // mapper describes the caller of a fill. A hidden one has ended if nobody is left who could have its handle.
-func (r *request) mapper(handle uint64) client.Mapper {
+func (r *request) mapper() client.Mapper {
 	searched := time.Now()
 	return client.Mapper{
 		IsWritable: func() bool {
@@ -35,7 +35,7 @@ func (r *request) mapper(handle uint64) client.Mapper {
 			return maps || !known
 		},
 		HasEnded: func() bool {
-			if caller.IsVisible(r.caller.Pid) || !r.node.pages.IsMappable(handle) || time.Since(searched) < hostSearchPause {
+			if caller.IsVisible(r.caller.Pid) || time.Since(searched) < hostSearchPause {
 				return false
 			}
 			defer func() { searched = time.Now() }()
