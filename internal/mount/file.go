@@ -64,8 +64,12 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		f.client.Returned(uint64(in.Pid))
 	}
 	r.noteDeath(in)
+	r.noteCloseByMapper(in)
 	r.prepareUnlockAll(file, in.LockOwner)
 	err := cmp.Or(r.awaitUsualNode(), file.Flush(r.ctx))
+	if err == nil {
+		r.audienceOf(in.Fh).acquitBystanders()
+	}
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
 	}
@@ -95,6 +99,10 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if mappable {
 		f.awaitBorrower(n)
 		f.mappings.Release(&n.mapped)
+	}
+	if f.forgetMappers(f.audienceOf(in.Fh)) {
+		f.kernel.Relieve()
+		f.abandon(f.ctx, in.Fh)
 	}
 	f.table.Release(n, mappable)
 	n.runs.release(in.Fh)

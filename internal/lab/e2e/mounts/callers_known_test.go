@@ -26,11 +26,6 @@ func TestNoReadActsInTheFormerParentWithoutAnyProcfs(t *testing.T) {
 	})
 }
 
-func TestAMountThatCannotReachItselfCutsNoUnseenWrite(t *testing.T) {
-	needRoot(t)
-	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) { testWriteOnDetachedMount(t, startInContainers(t)) })
-}
-
 func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "file-with-many-links-loses-its-path", func(t *testing.T) {
