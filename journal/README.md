@@ -297,7 +297,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
 | [Whoever takes over a site cache can give its mounts false bytes](bug-site-cache-gives-false-bytes.md) | Fixed |
-| [A mount on a very slow link is fenced after 30 minutes](bug-very-slow-link-is-fenced.md) | Open |
+| [A mount on a very slow link is fenced after 30 minutes](bug-very-slow-link-is-fenced.md) | Partly fixed |
 | [A crew that misses the end of a recovery has the next one repeat a rollback again](bug-recovery-end-unheard-repeats-a-rollback.md) | Fixed |
 | [A server passed on a stranger's refusal as its own, and the mount dropped its accepted writes](bug-server-passes-on-a-strangers-refusal.md) | Fixed |
 | [A shard on old disks could make a wary store delete a last copy](bug-store-reassured-by-old-disks.md) | Fixed |
@@ -321,9 +321,14 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
+| [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly |
+| [In an outage, a killed program stayed half a second for each file that it had written](bug-promise-killed-writer-waits-for-each-file.md) | Fixed |
 | [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
 | [Two files that rollbacks had made from one shared their locks](bug-fix-two-restored-files-share-their-locks.md) | Fixed |
+| [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Open |
+| [After a reset, a background child of a lock's former holder changes the tree](bug-fix-background-child-passes-a-lost-lock.md) | Open |
+| [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md) | Partly |
 | [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Partly fixed |
 | [After a reset, a background child of a lock's former holder changes the tree](bug-fix-background-child-passes-a-lost-lock.md) | Fixed |
 | [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md) | Open |
@@ -332,7 +337,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
-| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Open |
+| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -443,10 +448,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`du --snapshots` missed a shot that was moved in](bug-meta-du-snapshots-misses-a-moved-shot.md) | Fixed |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Fixed |
 | [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
-| [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
+| [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Fixed |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
 | [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Partly fixed |
-| [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md) | Open |
+| [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md) | Partly fixed |
 | [`realmfs pin` exits with 0 though a rollback has discarded its redirected output](bug-task-exits-0-after-rollback-drops-its-output.md) | Fixed |
 | [A directory named through a link shows an outer snapshot's old files](bug-task-link-in-snapshot-hides-inner-directory.md) | Fixed |
 | [Below `--live`, paths stay in a replaced directory, and frames are saved there](bug-task-live-path-stays-in-replaced-directory.md) | Fixed |
@@ -467,7 +472,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Open |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
-| [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Open |
+| [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -618,6 +623,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
 | [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Partly |
+| [A limited client can read what a truncation cut off a file before that was moved in](bug-permit-shows-what-was-cut-off.md) | Open |
+| [One user's pinned tasks fill the memory of a shared mount](bug-one-users-tasks-fill-a-mount.md) | Fixed |
+| [Any user could keep a restarted mount from ending its predecessor's session](bug-user-takes-the-directory-of-session-files.md) | Fixed |
+| [Root's `sync` made a user's file setuid root](bug-sync-gives-a-planted-file-setuid.md) | Fixed |
+| [Lists and diffs escaped a client's budget of time](bug-lists-and-diffs-are-not-charged.md) | Fixed |
 | [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md) | Fixed |
 | [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md) | Fixed |
 | [Through Samba, a user deleted others' files from sticky and read-only directories](bug-copy-samba-user-deletes-what-she-may-not.md) | Fixed |
@@ -702,7 +712,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed writer's frame stays unfinished after a whole retry](bug-fix-retried-frame-stays-unfinished.md) | Fixed |
 | [A new shot is refused for another directory's past](bug-fix-new-shot-is-refused-for-another-directorys-past.md) | Fixed |
 | [A mirror fails `--when-complete`, and a render node names another's snapshot](bug-fix-provisional-names.md) | Fixed |
-| [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Open |
+| [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Partly |
 | [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
 | [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
 | [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |
@@ -719,6 +729,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A backup kept the wrong records of one follower](bug-operator-backup-keeps-a-followers-wrong-records.md) | Fixed |
 | [A recovery that was forced beside a restored meta became a restore, and set the sound disks aside](bug-operator-forced-recovery-beside-a-restored-meta.md) | Fixed |
 | [A removed store that turned up with given-up data was refused, and told to empty itself](bug-operator-given-up-store-returns-and-is-told-to-empty-itself.md) | Fixed |
+| [A schedule on an old disk deleted snapshots before the recovery was accepted](bug-operator-old-schedule-deletes-kept-snapshots.md) | Fixed |
+| [With the right disks back, new shows stayed in lost+found](bug-operator-right-disks-leave-shows-in-lost-and-found.md) | Fixed |
+| [After a recovery, a rollback overwrote the wrong file](bug-operator-rollback-after-recovery-hits-wrong-file.md) | Fixed |
+| [A recovery was accepted while a forgotten stripe's parity was down, and a file was lost](bug-operator-accept-passes-while-parity-is-down.md) | Fixed |
+| [fsck failed for remains that a shard had trimmed](bug-operator-fsck-fails-for-returned-remains.md) | Fixed |
 | [A flipped bit in an archive file's footer crashed the leader](bug-operator-one-bit-in-the-archive-crashes-the-leader.md) | Fixed |
 | [An outvoted meta left a lagging one behind, and their group stopped](bug-operator-outvoted-meta-stalls-a-lagging-one.md) | Fixed |
 | [A restore undid a revocation after stores had been added](bug-operator-revocation-undone-after-stores-were-added.md) | Fixed |
@@ -754,9 +769,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A supervisor's credential can release anybody's hold in its subtrees, and delete the snapshot](bug-supervisor-releases-any-hold.md) | Fixed |
 | [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Fixed |
 | [`warm` exited with 0 and left out files whose directory was renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Fixed |
-| [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
+| [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Partly |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
-| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Fixed |
+| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Partly fixed |
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
@@ -769,7 +784,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Fixed |
 | [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Fixed |
 | [Servers stopped when they ran out of descriptors](bug-servers-stop-when-out-of-descriptors.md) | Fixed |
-| [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Partly fixed |
+| [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Fixed |
 | [A hung task that is killed after its retry on the same mount spoils the frame](bug-fix-killed-task-spoils-its-retry.md) | Fixed |
 | [A frame that was removed before its sequence was complete mixes it](bug-fix-missing-frame-is-called-mixed.md) | Fixed |
 | [`--when-complete` waits for a directory whose frames were moved](bug-fix-when-complete-waits-for-a-safe-shot.md) | Fixed |

@@ -32,8 +32,12 @@ func (r controlled) newTask(live []uint64) *task {
 func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error) {
 	t := r.newTask(live)
 	t.origin.Tasks = append([]*client.Task{t.Task}, r.origin.Tasks...)
-	if t.leader = caller.Open(r.caller.Pid); !r.tasks.add(r.handle, t) {
-		return 0, "", syscall.EBUSY
+	t.leader = caller.Open(r.caller.Pid)
+	if err := r.tasks.add(r.handle, t); err != nil {
+		if t.leader != nil {
+			t.leader.Close()
+		}
+		return 0, "", err
 	}
 	if t.leader != nil {
 		r.tasks.ancestry.add(t)
@@ -64,7 +68,7 @@ func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, 
 		name = rand.Text()
 	}
 	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
-		if err := t.charge(1 + min(len(guards), 1)); err != nil {
+		if err := r.tasks.chargeLocked(t, 1+min(len(guards), 1)+(len(guards)+len(gates))/entryLevels); err != nil {
 			return err
 		}
 		if r.tasks.hasMostPinsLocked(t.uid, id.Snapshot) {
@@ -113,7 +117,7 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		}
 	}
 	err := r.tasks.with(r.caller.Uid, token, func(t *task) error {
-		if err := t.charge(1); err != nil {
+		if err := r.tasks.chargeLocked(t, 1+len(at)/entryBytes+(len(way)+len(gates))/entryLevels); err != nil {
 			return err
 		}
 		top := newView(t, at)
@@ -152,7 +156,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 		top := t.sources[name]
 		if top.view == nil {
 			return syscall.EINVAL
-		} else if err := t.charge(len(names)); err != nil {
+		} else if err := r.tasks.chargeLocked(t, top.view.entriesFor(names, entry.Target)); err != nil {
 			return err
 		}
 		v := top.view

@@ -1,5 +1,5 @@
 // Package caller looks up the thread behind a FUSE request, of which the kernel says little. It is the only part of the
-// mount that reads other processes' files in procfs. Of their memory it reads only the list of buffers of a readv.
+// mount that reads other processes' files in procfs. Of their memory it reads only the list of buffers of a readv or a writev.
 //
 // A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it but what a Host shows.
 package caller
@@ -154,4 +154,24 @@ func (t Thread) isMapped(mapName string, id uint32) bool {
 		}
 	}
 	return false
+}
+
+// Faults counts the page faults of a process's threads, and of the children that it has reaped.
+func Faults(process uint32) (count uint64, known bool) {
+	const first, last = 10, 13
+	text := read(process, "../../stat")
+	all := stat(strings.Fields(text[strings.LastIndexByte(text, ')')+1:]))
+	for number := first; number <= last; number++ {
+		count += all.value(number)
+	}
+	return count, len(all) > 0
+}
+
+// IsChildless reports whether a process is seen to have no child.
+func IsChildless(process uint32) bool {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", process)) // It fails only for a malformed pattern.
+	return len(lists) > 0 && !slices.ContainsFunc(lists, func(list string) bool {
+		children, err := os.ReadFile(list)
+		return err != nil || len(children) > 0
+	})
 }
