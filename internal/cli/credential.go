@@ -129,6 +129,9 @@ that is moved later. docs/credentials.md says more.`,
 				}
 				grant.Expires = time.Now().Add(valid)
 			}
+			if slices.Contains(grant.Paths, "") { // A script's variable was empty.
+				return errors.New("--subtree is empty; leave it out for a credential that may go everywhere")
+			}
 			grant.Name = args[0]
 			return f.issue(cmd, grant, cmp.Or(out, grant.Name+".pem"))
 		},

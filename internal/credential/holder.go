@@ -63,6 +63,8 @@ type Holder struct {
 	Expires  time.Time // Zero for never.
 	// Replaces is the serial with which the holder's process started, if that has been renewed since.
 	Replaces uint64
+	// ReplacedName is that credential's name. Only the server that has seen the handshake knows it.
+	ReplacedName string
 }
 
 // ExpiryWarning is how long before a credential's expiry people are told of it.

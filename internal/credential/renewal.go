@@ -64,6 +64,6 @@ func (c *Credential) VerifyChain(chain []*x509.Certificate) (Grant, error) {
 	if err != nil || !endorsed.Equal(leaf.PublicKey) {
 		return Grant{}, errNotEndorsed
 	}
-	grant.Replaces = first.Serial
+	grant.Replaces, grant.ReplacedName = first.Serial, first.Name
 	return grant, nil
 }

@@ -56,6 +56,7 @@ func TestACredentialWorksUntilItIsRevokedAndNeverAfter(t *testing.T) {
 	saved.verify(t, mount, cluster.MountPath(0))
 	succeeds(t, "credential", "issue", "vendor", "--role", "render", "--subtree", "shot", "--read-only", "--out", file+"2", "--dir", dir)
 	fails(t, "not a live directory", "credential", "issue", "x", "--role", "render", "--subtree", "/shot/frame", "--dir", dir)
+	fails(t, "--subtree is empty", "credential", "issue", "x", "--role", "render", "--subtree", "", "--dir", dir)
 	fails(t, "takes the role administrator", "credential", "revoke", "0123456789abcdef", "--metas", metas, "--credential", file)
 	fails(t, "cannot revoke itself", "credential", "revoke", "administrator", "--dir", dir)
 	fails(t, "uses that credential", "credential", "revoke", "server", "--dir", dir)

@@ -109,3 +109,20 @@ func TestADeletionOutsideWaitsForNoReader(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHiddenPastOfWhatWasMovedInIsNotCounted(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		const outside, inside = hidden + "/asset", shot + "/asset"
+		s.ok(s.fs.Mkdir(s.ctx, outside, 0o777), s.fs.WriteFile(s.ctx, outside+"/f", []byte("outside")))
+		s.snapshot(hidden, "before")
+		s.ok(s.fs.WriteFile(s.ctx, outside+"/f", []byte("in")), s.fs.Rename(s.ctx, outside, inside, 0))
+		s.snapshot("show", "after")
+		s.ok(s.fs.WriteFile(s.ctx, inside+"/f", []byte("latest")))
+		vendor := s.honest("vendor", s.holder(credential.Render, shot))
+		for c, want := range map[*client.Client]int{vendor: len("in"), s.owner: len("in") + len("outside")} {
+			if got, err := c.OnlyInSnapshots(s.ctx, s.ref(inside)); got != uint64(want) || err != nil {
+				t.Errorf("only snapshots hold %d bytes (%v), want %d", got, err, want)
+			}
+		}
+	})
+}

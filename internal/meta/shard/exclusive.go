@@ -29,7 +29,9 @@ func (l *leader) exclusive(ctx context.Context, request *pb.ExclusiveRequest) (*
 		return nil
 	}
 	var reply *pb.ExclusiveReply
-	position, err := l.search(ctx, 0, hide, func(r records.Reader) { reply = r.Exclusive(request, l.machine.keys.orphans, exclusivePage) })
+	position, err := l.search(ctx, 0, hide, func(r records.Reader) {
+		reply = r.Exclusive(request, l.machine.keys.orphans, exclusivePage, wire.Caller(ctx).Subtrees...)
+	})
 	if err != nil {
 		return nil, err
 	}

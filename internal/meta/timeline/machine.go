@@ -228,6 +228,8 @@ func (u update) apply(command *pb.TimelineCommand) any {
 		u.noteFlushing(what.Flushing)
 	case *pb.TimelineCommand_Renewed:
 		u.noteRenewal(what.Renewed)
+	case *pb.TimelineCommand_Inherited:
+		u.inherit(what.Inherited)
 	case *pb.TimelineCommand_Quota:
 		return u.once(what.Quota.Ticket, func() *pb.SnapshotOutcome { return u.setQuota(what.Quota.Quota) })
 	case *pb.TimelineCommand_HoldPins:

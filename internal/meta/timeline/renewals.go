@@ -13,6 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A hold belongs to the name of a credential, and a renewal may have another name. A client that goes
@@ -46,9 +47,20 @@ func (m *Machine) unnotedRenewal(caller credential.Holder, session uint64) (form
 	return former, former != caller.Name
 }
 
+func (u update) inherit(former string) {
+	kv.Set(u.state, formerNameKeys(u.caller.Name).Bytes([]byte(former)), nil)
+}
+
+// isLateHeir recognises a renewal that no session has lived through, as after an expiry.
+// The key of a revoked credential proves nothing, since another supervisor may have stolen it.
+func (m *Machine) isLateHeir(state pebble.Reader, caller credential.Holder) bool {
+	return caller.ReplacedName != "" && caller.Role == credential.Supervisor && m.level() >= level.Three &&
+		!roster.Revoked(m.roster, caller.Replaces) && !slices.Contains(namesOf(state, caller.Name), caller.ReplacedName)
+}
+
 func (u update) noteRenewal(session uint64) {
 	if former, found := u.unnotedRenewal(wire.DecodeHolder(u.caller), session); found {
-		kv.Set(u.state, formerNameKeys(u.caller.Name).Bytes([]byte(former)), nil)
+		u.inherit(former)
 		renewed := u.sessions[realm.Session(session)]
 		renewed.RenewedAs = u.caller.Name
 		u.putSession(renewed)
@@ -57,11 +69,19 @@ func (u update) noteRenewal(session uint64) {
 
 // noteRenewal delays one heartbeat of a renewed client. If it fails, the next one tries again.
 func (l *leader) noteRenewal(ctx context.Context, session uint64) {
-	var found bool
-	if caller := wire.Caller(ctx); caller.Replaces != 0 {
-		l.group.View(func(pebble.Reader) { _, found = l.machine.unnotedRenewal(caller, session) })
+	caller := wire.Caller(ctx)
+	if caller.Replaces == 0 {
+		return
 	}
-	if found {
-		_, _ = propose[pb.Empty](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Renewed{Renewed: session}})
+	command := &pb.TimelineCommand{}
+	l.group.View(func(state pebble.Reader) {
+		if _, found := l.machine.unnotedRenewal(caller, session); found {
+			command.What = &pb.TimelineCommand_Renewed{Renewed: session}
+		} else if l.machine.isLateHeir(state, caller) {
+			command.What = &pb.TimelineCommand_Inherited{Inherited: caller.ReplacedName}
+		}
+	})
+	if command.What != nil {
+		_, _ = propose[pb.Empty](ctx, l, command)
 	}
 }

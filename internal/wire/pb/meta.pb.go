@@ -1595,6 +1595,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Leaving_
 	//	*TimelineCommand_Flushing
 	//	*TimelineCommand_Renewed
+	//	*TimelineCommand_Inherited
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1910,6 +1911,15 @@ func (x *TimelineCommand) GetRenewed() uint64 {
 	return 0
 }
 
+func (x *TimelineCommand) GetInherited() string {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Inherited); ok {
+			return x.Inherited
+		}
+	}
+	return ""
+}
+
 type isTimelineCommand_What interface {
 	isTimelineCommand_What()
 }
@@ -2026,6 +2036,10 @@ type TimelineCommand_Renewed struct {
 	Renewed uint64 `protobuf:"varint,631,opt,name=renewed,proto3,oneof"` // From level 3 on: the caller's credential has replaced the one that opened this session.
 }
 
+type TimelineCommand_Inherited struct {
+	Inherited string `protobuf:"bytes,491,opt,name=inherited,proto3,oneof"` // From level 3 on: the caller's credential has replaced one of this name.
+}
+
 func (*TimelineCommand_Open) isTimelineCommand_What() {}
 
 func (*TimelineCommand_End) isTimelineCommand_What() {}
@@ -2081,6 +2095,8 @@ func (*TimelineCommand_Leaving_) isTimelineCommand_What() {}
 func (*TimelineCommand_Flushing) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Renewed) isTimelineCommand_What() {}
+
+func (*TimelineCommand_Inherited) isTimelineCommand_What() {}
 
 // FlushProgress is how long the leaders have waited for writers so far, for one request.
 type FlushProgress struct {
@@ -6479,7 +6495,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x17\n" +
 	"\x06recall\x18\xf6\x04 \x01(\bR\x06recall\x12\x17\n" +
-	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xc8\f\n" +
+	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xe9\f\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x12;\n" +
@@ -6511,7 +6527,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x12=\n" +
 	"\aleaving\x18\x8d\x06 \x01(\v2 .realmfs.TimelineCommand.LeavingH\x00R\aleaving\x125\n" +
 	"\bflushing\x18\xf8\x04 \x01(\v2\x16.realmfs.FlushProgressH\x00R\bflushing\x12\x1b\n" +
-	"\arenewed\x18\xf7\x04 \x01(\x04H\x00R\arenewed\x1aH\n" +
+	"\arenewed\x18\xf7\x04 \x01(\x04H\x00R\arenewed\x12\x1f\n" +
+	"\tinherited\x18\xeb\x03 \x01(\tH\x00R\tinherited\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06change\x1aO\n" +
@@ -7175,6 +7192,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Leaving_)(nil),
 		(*TimelineCommand_Flushing)(nil),
 		(*TimelineCommand_Renewed)(nil),
+		(*TimelineCommand_Inherited)(nil),
 	}
 	file_meta_proto_msgTypes[27].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),

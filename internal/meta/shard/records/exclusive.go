@@ -19,6 +19,7 @@ type tally struct {
 	wanted   []uint64
 	together bool
 	below    realm.Ino
+	subtrees []realm.Ino // The caller's, if it is limited.
 	figures  []uint64
 	budget   int
 }
@@ -31,8 +32,8 @@ const inOrphans = 0xff
 
 // Exclusive answers a request, from so many records at most. The keys under orphans
 // end in the numbers of files that have no name.
-func (r Reader) Exclusive(request *pb.ExclusiveRequest, orphans kv.Key, budget int) *pb.ExclusiveReply {
-	t := &tally{r, &pb.ExclusiveReply{}, request.Snapshots, request.Together, realm.Ino(request.Below), wire.FiguresOf(request), budget}
+func (r Reader) Exclusive(request *pb.ExclusiveRequest, orphans kv.Key, budget int, subtrees ...realm.Ino) *pb.ExclusiveReply {
+	t := &tally{r, &pb.ExclusiveReply{}, request.Snapshots, request.Together, realm.Ino(request.Below), subtrees, wire.FiguresOf(request), budget}
 	t.Bytes = make([]uint64, len(t.figures))
 	if t.below != 0 { // After a move, a record of its tree may be filed under any snapshot.
 		for sequence := range t.filed {
@@ -134,13 +135,28 @@ func (t *tally) wasBelow(ino realm.Ino, span realm.Span) (was bool) {
 	for v, part := range t.older(inodeKind, idOf(ino), span) {
 		for _, parent := range decode[pb.Inode](v).Parents {
 			t.budget--
+			var below []realm.Span
 			t.table.Ancestors(t.Reader, realm.Ino(parent), part, func(dir realm.Ino, while realm.Span) {
-				was = was || dir == t.below && t.DirHolder(dir, while) != 0 || t.table.Own(dir, while) != 0 && t.Under(dir, t.below)
+				if was = was || t.table.Own(dir, while) != 0 && t.Under(dir, t.below); dir == t.below {
+					below = append(below, while)
+				}
 			})
-			if was {
+			if was || slices.ContainsFunc(below, t.isShown) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isShown reports whether a snapshot in a span shows the tally's directory to the caller. One from outside its subtrees does only if it was inside then.
+func (t *tally) isShown(span realm.Span) (shown bool) {
+	if len(t.subtrees) == 0 {
+		return t.DirHolder(t.below, span) != 0
+	}
+	t.table.Ancestors(t.Reader, t.below, span, func(dir realm.Ino, while realm.Span) {
+		shown = shown || slices.Contains(t.subtrees, dir) && t.DirHolder(t.below, while) != 0 ||
+			t.table.Own(dir, while) != 0 && t.AnyUnder([]uint64{uint64(dir)}, t.subtrees...)
+	})
+	return shown
 }
