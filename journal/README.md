@@ -151,6 +151,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Budgets for clients](budgets.md)
 - [Pacing by the disk](pacing-by-the-disk.md)
 - [What a user can do with a mount's control commands](control-commands.md)
+- [Which known weaknesses break a promise](weaknesses-and-promises.md)
 
 ### Supervisors' tools
 
@@ -619,6 +620,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Any user could keep a restarted mount from ending its predecessor's session](bug-user-takes-the-directory-of-session-files.md) | Fixed |
 | [Root's `sync` made a user's file setuid root](bug-sync-gives-a-planted-file-setuid.md) | Fixed |
 | [Lists and diffs escaped a client's budget of time](bug-lists-and-diffs-are-not-charged.md) | Fixed |
+| [A credential that was renewed after its expiry did not get its holds](bug-restricted-late-renewal-strands-holds.md) | Fixed |
+| [On a limited mount, `du --snapshots` counted the hidden past of what was moved in](bug-du-counts-a-hidden-past.md) | Fixed |
+| [`credential issue --subtree ""` gave access to the whole file system](bug-empty-subtree-allows-everything.md) | Fixed |
 | [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md) | Fixed |
 | [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md) | Fixed |
 | [Through Samba, a user deleted others' files from sticky and read-only directories](bug-copy-samba-user-deletes-what-she-may-not.md) | Fixed |

@@ -18,6 +18,9 @@ Letting an operator's reset make a place for a session that is not listed: the t
 and the reset would clear losses that the list has never shown. A variant that first lists the named session, and resets it only at a second command, was not built.
 And the same machine can take all of the credential's 16,384 sessions, so that a mount which has been reset gets none. Only a credential of its own ends both.
 
+Thought through and not built: each page of the list could listen for one round of heartbeats, and keep the lowest sessions after its start. That is complete in bounded memory.
+But the hostile machine then chooses how many pages of four seconds there are, and `clients fence` reads that list too.
+
 Root on the mount's machine can now see its files and reset it without the list.
 
 **Test** `TestAStuckMountIsListedWhateverAnotherMachineReports` in internal/meta/timeline. `TestAStuckMountIsListedWhateverItsFellowsReport` shows what is left, and is marked. `TestATasksLossIsReportedOnlyIfNobodyElseSharesIt` resets a client that reaches no server. `TestACredentialHasAShareOfStuckClients` shows that other credentials are listed.
