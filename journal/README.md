@@ -321,7 +321,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Shared appends beside a shared mapping stalled a mount's snapshots](bug-record-appends-and-mappings-stall-snapshots.md) | Fixed |
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
-| [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Open |
+| [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
+| [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
 | [Two files that rollbacks had made from one shared their locks](bug-fix-two-restored-files-share-their-locks.md) | Fixed |
 | [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Partly fixed |
@@ -445,7 +446,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
-| [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Open |
+| [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Partly fixed |
 | [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md) | Open |
 | [`realmfs pin` exits with 0 though a rollback has discarded its redirected output](bug-task-exits-0-after-rollback-drops-its-output.md) | Fixed |
 | [A directory named through a link shows an outer snapshot's old files](bug-task-link-in-snapshot-hides-inner-directory.md) | Fixed |
@@ -552,6 +553,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [No mirror runs through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Fixed |
 | [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Open |
 | [A mirror with nothing to send leaves its destination reserved](bug-mirror-with-nothing-to-send-stays-reserved.md) | Fixed |
+| [No mirror runs through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Open |
+| [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Partly |
+| [A mirror with nothing to send leaves its destination reserved](bug-mirror-with-nothing-to-send-stays-reserved.md) | Open |
 | [A mirror stopped after it had taken back a transfer](bug-fix-mirror-stops-after-taking-back.md) | Fixed |
 | [`warm` refused a directory that it could not pin](bug-fix-warm-refuses-what-it-cannot-pin.md) | Fixed |
 | [A supervisor could push a deletion out of the audit](bug-supervisor-floods-the-audit.md) | Fixed |
@@ -766,6 +770,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Fixed |
+| [On a mount that waited for its servers, the second program to look up a name could not be killed](bug-second-lookup-cannot-be-killed.md) | Partly fixed |
 | [Remounts in a row kept a new owner from the kernel](bug-remounts-put-off-a-new-owner.md) | Fixed |
 | [After a fence, `linkat` of an `O_TMPFILE` gave ENOENT](bug-link-after-a-fence-says-missing.md) | Fixed |
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Fixed |

@@ -116,7 +116,7 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 			return "", err
 		}
 	}
-	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
+	err := r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		if err := r.tasks.chargeLocked(t, 1+len(at)/entryBytes+(len(way)+len(gates))/entryLevels); err != nil {
 			return err
 		}
@@ -124,6 +124,9 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		pinned, found := t.sources[backing.Pinned]
 		switch top.isBacked = backing.Live || found; {
 		case backing.Live:
+			if t.leader != nil {
+				name += control.Coverable
+			}
 			top.way, t.sources[name] = t.markPinned(way), offer{source{live, top}, gates}
 		case found:
 			if pinned.view != nil {
@@ -133,8 +136,10 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		default:
 			t.sources[name] = offer{source{top.attr, top}, gates}
 		}
+		r.tasks.covered.add(t)
 		return nil
 	})
+	return name, err
 }
 
 func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry) error {
