@@ -16,4 +16,4 @@ A load and a store send the same request, and a write-back does not show the sto
 
 **Test** `TestAPauseOfAnotherMapperCostsNoMappedWrite`. `TestAPauseOfAPlainWriterCostsNoMappedWrite` is expected to fail.
 
-**Cost** A load through a writable mapping waits for such a holder as a write does, for up to 30 s. One through `PROT_READ` does not, if the mount can see its process.
+**Cost** A load through a writable mapping waits for such a holder as a write does, for up to 30 s, which breaks Y2. One through `PROT_READ` does not, if the mount can see its process.
