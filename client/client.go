@@ -217,7 +217,7 @@ func (c *Client) start(ctx context.Context, node *wire.Node, how beginning, getS
 	}
 	c.disk, c.reader = reading.Disk, reader.New(c.ctx, reading)
 	node.SetCluster(c.config.Cluster)
-	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
+	if c.router, err = wire.DiscoverWorking(ctx, node, c.config.Metas); err != nil {
 		return err
 	}
 	if len(c.config.SiteCaches) > 0 {

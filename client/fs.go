@@ -45,6 +45,15 @@ func (f *FS) walk(ctx context.Context, p string) (Place, error) {
 	return at, nil
 }
 
+// forChange returns the context in which to find what is to be changed. That goes by no
+// read lease's term, so a client whose clocks have stopped changes nothing through an old name.
+func (f *FS) forChange(ctx context.Context) context.Context {
+	if !f.client.TrustsClocks() {
+		return ctx
+	}
+	return new(f.client.BeginWalk(f.root)).Context(ctx)
+}
+
 // retry walks a path again if what it led to was removed before the operation ran.
 func retry(op, p string, try func() error) error {
 	err := try()
@@ -112,6 +121,9 @@ func (f *FS) Stat(ctx context.Context, p string) (attr Attr, err error) {
 
 // Open opens a regular file, with the flags of OpenOptions.
 func (f *FS) Open(ctx context.Context, p string, flags int, perm uint32) (file *File, err error) {
+	if flags&(syscall.O_ACCMODE|os.O_CREATE|os.O_TRUNC) != 0 {
+		ctx = f.forChange(ctx)
+	}
 	err = f.at(ctx, "open", p, syscall.EISDIR, func(at Place) (err error) {
 		file, err = f.client.Open(ctx, at, OpenOptions{Flags: flags, Mode: perm})
 		return err
@@ -149,6 +161,7 @@ func (f *File) readAll(ctx context.Context, size uint64) ([]byte, error) {
 
 // WriteFile creates or truncates a file, writes it and closes it.
 func (f *FS) WriteFile(ctx context.Context, p string, data []byte) error {
+	ctx = f.forChange(ctx)
 	return f.at(ctx, "write", p, syscall.EISDIR, func(at Place) error {
 		file, err := f.client.Open(ctx, at, OpenOptions{Flags: os.O_WRONLY | os.O_CREATE | os.O_TRUNC, Mode: 0o644})
 		if err != nil {
@@ -179,6 +192,7 @@ func (f *FS) ReadDir(ctx context.Context, p string) (entries []Entry, err error)
 }
 
 func (f *FS) make(ctx context.Context, op, p string, spec Spec) error {
+	ctx = f.forChange(ctx)
 	return f.at(ctx, op, p, syscall.EEXIST, func(at Place) error {
 		_, err := f.client.Make(ctx, at, spec)
 		return err
@@ -223,11 +237,13 @@ func (f *FS) Readlink(ctx context.Context, p string) (target string, err error) 
 
 // Unlink removes a name that is no directory.
 func (f *FS) Unlink(ctx context.Context, p string) error {
+	ctx = f.forChange(ctx)
 	return f.at(ctx, "unlink", p, syscall.EISDIR, func(at Place) error { return f.client.Remove(ctx, at, false) })
 }
 
 // Rmdir removes an empty directory or, in a .snap, a snapshot.
 func (f *FS) Rmdir(ctx context.Context, p string) error {
+	ctx = f.forChange(ctx)
 	return f.at(ctx, "rmdir", p, syscall.EBUSY, func(at Place) error { return f.client.Remove(ctx, at, true) })
 }
 
@@ -267,6 +283,7 @@ func (f *FS) removeTree(ctx context.Context, p string, isDir bool) error {
 
 // Rename moves a name.
 func (f *FS) Rename(ctx context.Context, from, to string, flags RenameFlags) error {
+	ctx = f.forChange(ctx)
 	return f.at(ctx, "rename", from, syscall.EBUSY, func(source Place) error {
 		target, err := f.place(ctx, to, syscall.EBUSY)
 		if err != nil {
@@ -278,6 +295,7 @@ func (f *FS) Rename(ctx context.Context, from, to string, flags RenameFlags) err
 
 // Link gives a file another name.
 func (f *FS) Link(ctx context.Context, existing, p string) error {
+	ctx = f.forChange(ctx)
 	return f.on(ctx, "link", existing, func(source Attr) error {
 		at, err := f.place(ctx, p, syscall.EEXIST)
 		if err == nil {
@@ -294,6 +312,7 @@ func (f *FS) Truncate(ctx context.Context, p string, size uint64) error {
 
 // SetAttr changes attributes.
 func (f *FS) SetAttr(ctx context.Context, p string, change AttrChange) error {
+	ctx = f.forChange(ctx)
 	return f.on(ctx, "setattr", p, func(found Attr) error {
 		_, err := f.client.SetAttr(ctx, found.Node, change)
 		return err

@@ -386,7 +386,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A late answer could hide a new quota on an open file](bug-late-answer-calls-off-a-question-about-a-quota.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
-| [A mount without a trusted clock took two system calls for one](bug-two-calls-are-taken-for-one.md) | Fixed, but for a limit |
+| [A mount without a trusted clock took two system calls for one](bug-two-calls-are-taken-for-one.md) | Partly fixed |
 | [After a rollback, a mapped writer's close gave EIO, and not ESTALE](bug-mapped-writer-gets-eio-after-a-rollback.md) | Fixed |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | A limit |
 | [A splice was taken for a part of its thread's next write](bug-mount-splice-taken-for-a-write.md) | Fixed |
@@ -402,9 +402,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery served half of a rollback in a directory that had been moved out of the target](bug-moved-out-of-a-torn-rollback.md) | Fixed |
 | [A recovery served half of the first of two rollbacks, in a directory that had been moved out after both](bug-moved-out-of-an-earlier-torn-rollback.md) | Fixed |
 | [Moving or removing a directory hides its deeds from a limited supervisor](bug-moving-a-directory-hides-its-deeds.md) | Fixed |
-| [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Open |
+| [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Partly fixed |
 | [With `--kernel-cache`, a short pause gave old names, modes and bytes](bug-kernel-cache-is-wrong-after-a-pause.md) | Fixed |
-| [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Fixed |
+| [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Partly fixed |
 | [A snapshot could have a later change without an earlier one](bug-snapshot-is-not-one-point-in-time.md) | Fixed |
 | [One id rolled back twice, if the library had used it first](bug-library-one-id-rolls-back-twice.md) | Fixed |
 | [After a recovery, `status` said that clients were served while mounts waited](bug-fix-status-says-served-while-mounts-wait.md) | Fixed |

@@ -1,6 +1,6 @@
 # Without TLS, a new mount could join another cluster that had taken a meta's address
 
-**State** Open, for a leftover that is the only one to answer. A mount could remember its cluster for each mount point, which has not been tried.
+**State** Partly fixed: not for a whole working cluster at the same addresses, for which no fix seems to exist.
 
 **Kind** Wrong answers.
 
@@ -21,7 +21,7 @@ A mount that is not told still believes a stranger that is the only one to answe
 and whose mounts must still start from their old lines in fstab. The id cannot be required, since `realmfs mount` must keep working as it is.
 
 **Test** In `internal/lab/sim/discover_test.go`: `TestANewMountJoinsNoOtherClusterThatAnswersFirst`, `TestANewMountJoinsNoEarlierClusterThatHadTheSameAddresses`, `TestAStoreStartsBesideAMetaOfAnEarlierCluster`,
-`TestAMountThatIsToldItsClusterJoinsNoOther` and `TestStatusDescribesTheClusterThatHasMostOfTheMetas`. Each was seen to fail without its fix. `TestANewMountJoinsNoLeftoverThatAloneAnswers`, in `known_crews_test.go`, is expected to fail.
+`TestAMountThatIsToldItsClusterJoinsNoOther` and `TestStatusDescribesTheClusterThatHasMostOfTheMetas`. Each was seen to fail without its fix.
 
 **Cost** A mount that is not told its cluster, or a command, starts up to 2 s later if half or more of its addresses do not answer, and one of those is silent. A store whose metas are of another cluster, and mostly down, waits where it used to object and exit. No format changes.
 
@@ -33,5 +33,12 @@ A cluster is taken only if most of the given addresses answer for it, or are or 
 The roster is replicated whole, so old log entries apply as before. Earlier releases kept no removed addresses, so a list of which half or more were removed back then must be corrected.
 `TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown` has lost its mark. `TestAMountStartsFromTheAddressesOfRemovedMetas` fails if the roster forgets.
 
-**The limit** Without TLS, a cluster is known by its metas' addresses. A mount that starts while none of its own metas answers joins another cluster that has, or once had, most of those addresses. Give it `--cluster ID` (`cluster=ID` in fstab), or use TLS.
-Such a mount has the very arguments of that cluster's own mounts, and hears what they hear. `TestAMountThatIsToldItsClusterJoinsNoOther` pins the safe way.
+**A leftover that alone answers** was still believed, and the node then stayed with a cluster that could not serve it. Now a mount, a site cache or a new store takes a minority's word only if that cluster's timeline answers (`DiscoverWorking`).
+Otherwise it asks all addresses again, within 10 s. Commands still take a minority's word, since `status` and a forced recovery need that.
+`TestANewMountJoinsNoLeftoverThatAloneAnswers` has lost its mark. It now calls what a mount calls, and also demands that the right cluster is joined once it answers.
+
+**What is left** A mount that is not told its cluster joins another one that works, and has or had most of the given addresses. `TestANewMountJoinsNoWorkingClusterThatHasTakenAllItsAddresses` shows it, and is marked.
+
+**Why no fix seems to exist** Take two machines that have never mounted anything, and run the same command without TLS or `--cluster`. The operator of one means the cluster that now works at those addresses, and the other the one that is away.
+Both programs have the same arguments, files and answers, so they do the same, and the first must mount. Remembering a cluster for each mount point cannot help with a first mount.
+For later ones the same holds between an operator who has rebuilt her cluster and one who has not. `--cluster ID` and TLS each supply the missing fact.

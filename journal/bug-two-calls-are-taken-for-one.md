@@ -1,6 +1,6 @@
 # A mount without a trusted clock took two system calls for one
 
-**State** Fixed, but for a limit.
+**State** Partly fixed: not for a call that a link of procfs leads to where the last one has ended.
 
 **Kind** Wrong answers.
 
@@ -26,5 +26,9 @@ But the first call had ended at that lookup, and the second reached the node wit
 
 **Cost** A warm task now makes 3,850 calls to servers, where an earlier build made 3,310. Other changes came between the two, and this one was not timed alone.
 
-**Limit** The kernel does not say where a call begins, and two ends at a directory stay unseen: a `stat` that a security module refuses, and one that crosses a mount which
-is not in the caller's own table, as by `/proc/PID/root`. The thread's next call can be as old as that one, if it comes within a second, has the same registers and starts in that very directory.
+**Second fix** Two ends at a directory stay unseen: a `stat` that a security module refuses, and one that crosses a mount which is not in the caller's own table, as by `/proc/PID/root`.
+An independent reviewer (a model) proposed to look at the next call's start instead. The mount now asks again at a directory that has the name of the call's descriptor or working directory, of the thread's root, or of a bind mount's source.
+That costs a `readlink` for each step. `TestACallThatStartsWhereTheLastHasEndedIsNotTakenForIt` fails without it.
+
+**What is left** A path such as `/proc/self/fd/3` reaches the directory by none of those. After such an end, within a second and with the same registers, it is as old as the last call.
+`TestACallThatALinkLeadsToWhereTheLastHasEndedIsNotTakenForIt` shows it, and is marked. Comparing the paths would still miss a link that has changed in between. Only asking at every step is exact, and that has not been done.

@@ -83,7 +83,7 @@ func (c *Cache) start(ctx context.Context, config Config) (err error) {
 	node := wire.NewNode(config.Network)
 	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return 0 }, 0)
 	c.setWindow(firstWindow)
-	if c.router, err = wire.Discover(ctx, node, config.Metas); err != nil {
+	if c.router, err = wire.DiscoverWorking(ctx, node, config.Metas); err != nil {
 		return err
 	}
 	// No caller is let in before the cache knows which credentials are revoked.

@@ -23,8 +23,10 @@ import (
 //     Nor does a call that changes anything count, since the kernel may refuse it straight after a lookup.
 //  3. Any call can end with a lookup all the same: by crossing into another mount, or at a file, as with ENOTDIR. The thread's
 //     next call can have the same registers, and reach that node by a descriptor. So rule 2 holds only for a directory that
-//     is no mount point of the caller, and for a file of which nobody can have a descriptor.
+//     is no mount point of the caller and in which its call cannot have started, and for a file of which nobody can have a descriptor.
 //  4. An open that has made a file goes on to check its permissions. The answer to the create will do for that.
+//
+// A mount that does trust its clocks walks so only for a call that may lead to a change, since its operator can be wrong.
 
 // maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
 const maxWalkers = 256
@@ -41,6 +43,8 @@ type walker struct {
 	mounts  *caller.MountTable // The thread's, from before the answer to that lookup (rule 3).
 	watch   caller.Watch
 	used    time.Time
+
+	mayChange bool // Its present call may lead to a change. Only a mount that trusts its clocks sets it.
 }
 
 // walkers has the threads that are between two requests.
@@ -86,7 +90,24 @@ func (all *walkers) put(thread uint32, w *walker) {
 }
 
 // needsWalk reports whether the request's answer depends on hearing from a shard.
-func (r *request) needsWalk() bool { return r.node.ID.Snapshot == 0 && !r.client.TrustsClocks() }
+func (r *request) needsWalk() bool {
+	return r.node.ID.Snapshot == 0 && (!r.client.TrustsClocks() || r.caller.Pid == 0 || r.ownWalker().mayChange)
+}
+
+// ownWalker returns that of the request's thread.
+func (r *request) ownWalker() *walker {
+	if r.walker != nil {
+		return r.walker
+	}
+	w := r.walkers.take(r.caller.Pid)
+	if r.walker = w; r.client.TrustsClocks() {
+		// The kernel keeps the root's attributes on such a mount, so rule 1 does not hold there.
+		if w.mayChange = w.watch.SystemCall(r.caller.Pid).MayLeadToChange(); !w.mayChange || r.node.ID == client.Root {
+			w.checked, w.found, w.made = nil, nil, nil
+		}
+	}
+	return w
+}
 
 // attrContext returns the context in which to read the attributes of the request's node.
 func (r *request) attrContext() context.Context {
@@ -99,12 +120,12 @@ func (r *request) attrContext() context.Context {
 		r.walkers.hidden = r.client.BeginWalk(r.node.ID)
 		return new(r.walkers.hidden).Context(r.ctx)
 	}
-	w := r.walkers.take(r.caller.Pid)
+	w := r.ownWalker()
 	if !w.continuesAt(r) {
 		w.begin(r)
 	}
 	w.walk.SkipsTimes = r.node.ID.IsDir() && w.systemCall(r).ShowsNoAttributes()
-	r.walker, w.checked, w.found, w.made = w, r.node, nil, nil
+	w.checked, w.found, w.made = r.node, nil, nil
 	return w.walk.Context(r.ctx)
 }
 
@@ -130,7 +151,7 @@ func (w *walker) continuesAt(r *request) bool {
 	if isDir := r.node.ID.IsDir(); isDir && !w.mounts.Lacks(w.name) || !isDir && r.table.MayBeHeld(r.node) {
 		return false
 	}
-	return w.call == w.watch.SystemCall(r.caller.Pid)
+	return w.call == w.watch.SystemCall(r.caller.Pid) && (!r.node.ID.IsDir() || !w.call.MayStartIn(r.caller.Pid, w.name))
 }
 
 // checkedContext returns the context for a lookup in the request's node, or for an open of it.
@@ -144,11 +165,11 @@ func (r *request) checkedContext() context.Context {
 		defer r.walkers.hiddenMu.Unlock()
 		walk = new(r.walkers.hidden)
 	} else {
-		w := r.walkers.take(r.caller.Pid)
+		w := r.ownWalker()
 		if w.checked != r.node {
 			w.begin(r)
 		}
-		r.walker, walk, w.found = w, &w.walk, nil
+		walk, w.found = &w.walk, nil
 	}
 	walk.SkipsTimes = true // The kernel asks again before it shows them.
 	return walk.Context(r.ctx)
@@ -157,7 +178,7 @@ func (r *request) checkedContext() context.Context {
 // noteFound follows a lookup that has found something.
 func (r *request) noteFound(name string, answer *fuse.EntryOut) {
 	w := r.walker
-	if w == nil || !answer.IsDir() && !answer.IsRegular() { // The kernel opens the other kinds without asking.
+	if w == nil || !r.needsWalk() || !answer.IsDir() && !answer.IsRegular() { // The kernel opens the other kinds without asking.
 		return
 	}
 	found := r.table.Node(answer.NodeId)
@@ -174,8 +195,7 @@ func (r *request) noteFound(name string, answer *fuse.EntryOut) {
 // noteMade follows a create that has made the request's node.
 func (r *request) noteMade() {
 	if r.needsWalk() && r.caller.Pid != 0 {
-		r.walker = r.walkers.take(r.caller.Pid)
-		r.walker.made = r.node
-		r.walker.walk = r.client.BeginWalkAtMade(r.node.ID)
+		w := r.ownWalker()
+		w.made, w.walk = r.node, r.client.BeginWalkAtMade(r.node.ID)
 	}
 }

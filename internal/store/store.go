@@ -238,7 +238,7 @@ func discover(ctx context.Context, node *wire.Node, config Config, dir *director
 	slow := time.AfterFunc(5*time.Second, func() { config.Log.Warn("waiting for a meta node to answer", "metas", config.Metas) })
 	defer slow.Stop()
 	node.SetCluster(own.Cluster)
-	router, err := wire.Discover(ctx, node, config.Metas)
+	router, err := wire.DiscoverWorking(ctx, node, config.Metas)
 	if own.Cluster != 0 && wire.Is(err, pb.Failure_WRONG_CLUSTER) && ctx.Err() == nil {
 		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than its metas: give that cluster's metas, "+
 			"or if these are they, put their directories back; only to join a new cluster, give the store another, empty directory (%w)",

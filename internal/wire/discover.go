@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -21,11 +22,35 @@ import (
 // A node that knows its cluster takes no other. It fails with WRONG_CLUSTER if its
 // own does not answer, and other clusters have half of the addresses or more.
 func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) {
+	return discover(ctx, node, metas, func(*pb.Cluster) error { return nil })
+}
+
+// DiscoverWorking is Discover for a node that will stay with what it finds. It takes a minority's word only for a cluster whose
+// timeline answers, since a meta that is left over from an earlier cluster can have the same addresses on its roster.
+func DiscoverWorking(ctx context.Context, node *Node, metas []string) (*Router, error) {
+	return discover(ctx, node, metas, func(cluster *pb.Cluster) error {
+		node.SetCluster(cluster.Id)
+		defer node.SetCluster(0)
+		brief, cancel := context.WithTimeout(ctx, workingWithin)
+		defer cancel()
+		_, err := Roster.Ask(brief, NewRouter(node, metas, cluster), realm.Timeline, &pb.Empty{})
+		if err != nil && brief.Err() != nil {
+			return Unavailable("cluster %016x answers at few of the addresses, and has no leader", cluster.Id)
+		}
+		return err
+	})
+}
+
+// workingWithin is enough to find a leader behind silent nodes.
+const workingWithin = 5 * LongPoll
+
+// discover takes a function that judges a cluster for which only a minority has answered, if the node knows none.
+func discover(ctx context.Context, node *Node, metas []string, judge func(*pb.Cluster) error) (*Router, error) {
 	if len(metas) == 0 {
 		return nil, errors.New("no meta address was given")
 	}
 	for backoff := (Backoff{}); ; {
-		cluster, failures := greet(ctx, node, metas)
+		cluster, failures := greet(ctx, node, metas, judge)
 		if cluster != nil {
 			if err := CheckMountFloor(cluster, level.Highest); err != nil {
 				return nil, err
@@ -46,7 +71,7 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 
 // greet asks them all at once, so that a paused one costs nothing. But the first to answer may be another
 // cluster's, even one that had the very same addresses. So unless most answer alike, all are heard out.
-func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []error) {
+func greet(ctx context.Context, node *Node, metas []string, judge func(*pb.Cluster) error) (*pb.Cluster, []error) {
 	round, cancel := context.WithTimeout(ctx, LongPoll)
 	defer cancel()
 	answers, failures := make([]*pb.Cluster, len(metas)), make([]error, len(metas))
@@ -72,6 +97,9 @@ func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []erro
 		return chosen, failures
 	}
 	chosen, err := choose(metas, answers)
+	if chosen != nil {
+		err = judge(chosen)
+	}
 	if err != nil {
 		return nil, []error{err}
 	}

@@ -116,7 +116,7 @@ func (t *Tree[I]) StatPlace(ctx context.Context, dir ID, use func(I)) error {
 
 // usePlaced is StatPlace for a directory under a place lease. If it fails, the stat that follows meets any error itself.
 func (t *Tree[I]) usePlaced(ctx context.Context, dir ID, began reading, use func(I)) bool {
-	if began.walk != nil && (!began.walk.SkipsTimes || began.walk.hasFound(dir)) {
+	if t.config.Term == 0 && !began.walk.SkipsTimes || began.walk.hasFound(dir) {
 		return false // The whole record is needed, or is at hand.
 	}
 	record, _ := t.placed(ctx, dir, began)
@@ -125,7 +125,7 @@ func (t *Tree[I]) usePlaced(ctx context.Context, dir ID, began reading, use func
 	}
 	n := t.Inode(dir)
 	taken := t.Absorb(n, record, Stamp{Era: began.Era}) // This makes the record no more recent than it is.
-	if !taken || began.walk == nil && !n.committed().IsRecent() {
+	if !taken || t.config.Term > 0 && !n.committed().IsRecent() {
 		return false
 	}
 	use(n)

@@ -29,6 +29,8 @@ func (t *Tree[I]) accept(ctx context.Context, q Query, news *pb.Leases) metacach
 		if walk.noteStep(q.Shard, now); !q.InSession || q.cache != t.cache {
 			walk.shard = 0 // The present cache has heard no recalls from this answer.
 		}
+	} else if q.snapshot == 0 { // A walk may use these records too.
+		q.cache.NoteFilled(q.Shard, t.tick())
 	}
 	return answer
 }

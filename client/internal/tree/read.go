@@ -131,8 +131,8 @@ func (t *Tree[I]) lookupAtShard(ctx context.Context, at Name, want Intent[I]) (e
 	began := t.beginReading(ctx)
 	hasHeard := began.walk != nil && !want.Uncached && t.mayUse(began, at.Dir.Shard())
 	reply, q, err := t.host.Lookup(ctx, at.Dir, want.Pin, func(h *pb.Header) *pb.LookupRequest {
-		if hasHeard && h.Leases != nil {
-			h.Leases.InTerm = true
+		if began.walk != nil && h.Leases != nil {
+			h.Leases.InTerm = hasHeard
 		}
 		place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
 		return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: place, Objects: want.Objects, Listings: listings}

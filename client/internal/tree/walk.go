@@ -9,7 +9,7 @@ import (
 
 // A client that cannot trust its clocks has leases without a term, and no writer waits for it. It may use
 // what a lease covers once the shard has answered a request that was sent after the read began, since
-// that answer carries all recalls.
+// that answer carries all recalls. A client with terms does the same on its way to a change, in case its clocks have stopped.
 
 // Walk is a series of reads, one after another, that need only show what was confirmed before the
 // series began, like the steps of a path in one system call. They share their round trips.
@@ -38,7 +38,7 @@ func (w *Walk) Context(ctx context.Context) context.Context {
 // reading says how fresh one read must be.
 type reading struct {
 	Stamp       // When it began.
-	walk  *Walk // Nil if leases have a term.
+	walk  *Walk // Nil if it goes by a term.
 }
 
 func (t *Tree[I]) beginReading(ctx context.Context) reading {
@@ -49,13 +49,12 @@ func (t *Tree[I]) beginReading(ctx context.Context) reading {
 	return r
 }
 
-// walkOf returns nil if leases have a term. A read that is part of no walk gets one of its own.
+// walkOf gives a read that is part of no walk one of its own, or nil if it may go by a term.
 func (t *Tree[I]) walkOf(ctx context.Context) *Walk {
-	if t.config.Term > 0 {
-		return nil
-	}
 	if walk, found := ctx.Value(walkKey{}).(*Walk); found {
 		return walk
+	} else if t.config.Term > 0 {
+		return nil
 	}
 	return &Walk{since: t.tick()}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -209,4 +210,32 @@ func TestAStoreStartsBesideAMetaOfAnEarlierCluster(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANewMountJoinsNoLeftoverThatAloneAnswers(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		defer d.replaceByLeftover(d.Metas[0])()
+		for _, meta := range d.Metas[1:] {
+			d.Net.Cut("newcomer", meta.Name)
+		}
+		time.AfterFunc(time.Minute, d.Net.Heal)
+		router, err := wire.DiscoverWorking(d.ctx, wire.NewNode(d.Net.Node("newcomer")), Names(d.Metas))
+		if d.setUp(err); router.Cluster().Id != d.Router.Cluster().Id {
+			t.Errorf("a new mount joins cluster %x", router.Cluster().Id)
+		}
+	})
+}
+
+func TestANewMountJoinsNoWorkingClusterThatHasTakenAllItsAddresses(t *testing.T) {
+	known.Bug(t, "new-mount-joins-another-cluster", func(t *testing.T) {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			restartOn(d.Servers(), nil)
+			d.requestFounding()
+			d.setUp(d.boot(d.ctx))
+			if _, err := d.Dial(d.ctx, "newcomer"); err == nil {
+				t.Error("a new mount joins the other cluster")
+			}
+		})
+	})
 }

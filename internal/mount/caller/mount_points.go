@@ -29,7 +29,7 @@ type MountTables struct {
 // mountView is what decides which mounts procfs shows for a thread.
 type mountView struct{ namespace, root string }
 
-// MountTable knows the last names of a namespace's mount points in FUSE file systems.
+// MountTable knows the last names of a namespace's mount points in FUSE file systems, of what is bound from those, and of its thread's root.
 type MountTable struct {
 	began time.Time
 	read  chan struct{} // Closed once names is set.
@@ -63,7 +63,7 @@ func (all *MountTables) of(view mountView, file string) *MountTable {
 	table := &MountTable{began: time.Now(), read: make(chan struct{}), fd: descriptor(fd)}
 	all.byView.Store(view, table)
 	go func() { // Nothing can interrupt the reading, so nobody waits for this goroutine.
-		table.fill()
+		table.fill(view.root)
 		time.Sleep(tableLife)
 		all.byView.CompareAndDelete(view, table)
 		table.close()
@@ -71,9 +71,10 @@ func (all *MountTables) of(view mountView, file string) *MountTable {
 	return table.await()
 }
 
-func (t *MountTable) fill() {
+func (t *MountTable) fill(root string) {
 	mounts, err := mountinfo.GetMountsFromReader(t.fd, nil)
 	t.names, t.isOutdated = namesInFuse(mounts), err != nil
+	t.names[path.Base(root)] = true
 	close(t.read)
 }
 
@@ -108,12 +109,29 @@ func namesInFuse(mounts []*mountinfo.Info) map[string]bool {
 		if !isOther[m.Parent] { // After a chroot, the parent may not be shown.
 			names[path.Base(m.Mountpoint)] = true
 		}
+		if !isOther[m.ID] {
+			names[path.Base(m.Root)] = true
+		}
 	}
 	return names
 }
 
 // Lacks reports whether it is certain that no mount point has had a name since the table was read. It accepts nil.
 func (t *MountTable) Lacks(name string) bool { return t != nil && !t.names[name] && t.isCurrent() }
+
+// MayStartIn reports whether a relative path of a thread's call, which checks every step, may start in a directory of some name.
+func (c SystemCall) MayStartIn(thread uint32, name string) bool {
+	start := "cwd"
+	switch c.Number {
+	case unix.SYS_CHDIR, oldStat, oldLstat, oldAccess:
+	default:
+		if fd := int32(c.Descriptor); fd != unix.AT_FDCWD {
+			start = fmt.Sprint("fd/", fd)
+		}
+	}
+	dir, err := os.Readlink(pathOf(thread, start))
+	return err != nil || path.Base(dir) == name
+}
 
 func (t *MountTable) isCurrent() bool {
 	t.mu.Lock()

@@ -176,6 +176,15 @@ func (c SystemCall) ChangesByPath() bool {
 	return isOpen && flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
 }
 
+// MayLeadToChange reports whether the call may change what a path leads to, or keep that for later calls to start from.
+func (c SystemCall) MayLeadToChange() bool {
+	switch c.Number {
+	case unix.SYS_BIND, unix.SYS_CHDIR, unix.SYS_CHROOT, unix.SYS_MOUNT, unix.SYS_IO_URING_ENTER:
+		return true
+	}
+	return c.ChangesByPath() || c.OpensPath() || c.MayOpenPath()
+}
+
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.
 var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
@@ -159,4 +161,68 @@ func TestAStatWithoutClocksThatEndsAtItsLookupIsNotContinued(t *testing.T) {
 			t.Errorf("after a chmod, %s has mode %o and error %d", name, status.Mode, errno)
 		}
 	}
+}
+
+// No test can stop a mount's clocks. But a call that hears from a shard does not depend on them.
+func TestOnlyAReadGoesByAReadLease(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount sees its callers' system calls")
+	}
+	d := withLeases(t, true)
+	check(t, os.Mkdir(d.a+"/shot", 0o755))
+	for _, path := range []string{d.b + "/missing", d.b + "/shot/missing"} {
+		for name, call := range map[string]func(){
+			"unlink": func() { _ = unix.Unlink(path) },
+			"chmod":  func() { _ = unix.Chmod(path, 0) },
+			"chdir":  func() { _ = unix.Chdir(path) },
+			"open":   func() { _, _ = unix.Open(path, unix.O_WRONLY, 0) },
+		} {
+			awaitLeases(t, d.b, 0, func() { _ = unix.Stat(path, new(unix.Stat_t)) })
+			if shardReads(t, d.b, call) == 0 {
+				t.Errorf("%s of %s asks no shard", name, path)
+			}
+		}
+	}
+}
+
+// statAfterUnseenEnd makes a stat end at the lookup of a directory, by a mount in another namespace. With the
+// same registers it then stats a path that leads from a descriptor of that directory to itself.
+func statAfterUnseenEnd(t *testing.T, pathBy func(fd uintptr) string) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount sees its callers' system calls")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	d, buffer := withoutLeases(t), make([]byte, 1<<20) // It is too large to move with the stack.
+	check(t, os.Mkdir(d.a+"/covered", 0o755))
+	other := exec.Command("unshare", "--mount", "sh", "-c", `mount -t tmpfs cover "$0" && echo && exec sleep 600`, d.b+"/covered")
+	mounted, err := other.StdoutPipe()
+	check(t, errors.Join(err, other.Start()))
+	defer func() { _, _ = other.Process.Kill(), other.Wait() }()
+	_, err = mounted.Read(buffer)
+	check(t, err)
+	fd, status := open(t, d.b+"/covered", unix.O_PATH).Fd(), (*unix.Stat_t)(unsafe.Pointer(&buffer[unix.PathMax]))
+	stat := func(path string) unix.Errno {
+		copy(buffer, path+"\x00")
+		_, _, errno := unix.Syscall6(unix.SYS_NEWFSTATAT, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(unsafe.Pointer(status)), 0, 0, 0)
+		return errno
+	}
+	for range 10 { // A shard gives the lease to one who keeps asking.
+		_ = stat(fmt.Sprint("/proc/", other.Process.Pid, "/root", d.b, "/covered"))
+	}
+	check(t, os.Chmod(d.a+"/covered", 0o700))
+	if errno := stat(pathBy(fd)); errno != 0 || status.Mode&0o777 != 0o700 {
+		t.Errorf("after a chmod, it has mode %o and error %d", status.Mode, errno)
+	}
+}
+
+func TestACallThatStartsWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
+	statAfterUnseenEnd(t, func(uintptr) string { return "." })
+}
+
+func TestACallThatALinkLeadsToWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
+	known.RacyBug(t, "two-calls-are-taken-for-one", func(t *testing.T) {
+		statAfterUnseenEnd(t, func(fd uintptr) string { return fmt.Sprint("/proc/self/fd/", fd) })
+	})
 }
