@@ -33,11 +33,10 @@ func DiscoverWorking(ctx context.Context, node *Node, metas []string) (*Router, 
 		defer node.SetCluster(0)
 		brief, cancel := context.WithTimeout(ctx, workingWithin)
 		defer cancel()
-		_, err := Roster.Ask(brief, NewRouter(node, metas, cluster), realm.Timeline, &pb.Empty{})
-		if err != nil && brief.Err() != nil {
-			return Unavailable("cluster %016x answers at few of the addresses, and has no leader", cluster.Id)
+		if _, err := Roster.Ask(brief, NewRouter(node, metas, cluster), realm.Timeline, &pb.Empty{}); err != nil {
+			return Unavailable("cluster %016x answers at few of the addresses, and its timeline does not (%v); 'realmfs status' says what it waits for", cluster.Id, err)
 		}
-		return err
+		return nil
 	})
 }
 

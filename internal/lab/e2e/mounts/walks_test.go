@@ -205,7 +205,7 @@ func statAfterUnseenEnd(t *testing.T, pathBy func(fd uintptr) string) {
 	fd, status := open(t, d.b+"/covered", unix.O_PATH).Fd(), (*unix.Stat_t)(unsafe.Pointer(&buffer[unix.PathMax]))
 	stat := func(path string) unix.Errno {
 		copy(buffer, path+"\x00")
-		_, _, errno := unix.Syscall6(unix.SYS_NEWFSTATAT, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(unsafe.Pointer(status)), 0, 0, 0)
+		_, _, errno := unix.Syscall6(unix.SYS_NEWFSTATAT, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(unsafe.Pointer(status)), unix.AT_EMPTY_PATH, 0, 0)
 		return errno
 	}
 	for range 10 { // A shard gives the lease to one who keeps asking.
@@ -218,7 +218,7 @@ func statAfterUnseenEnd(t *testing.T, pathBy func(fd uintptr) string) {
 }
 
 func TestACallThatStartsWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
-	statAfterUnseenEnd(t, func(uintptr) string { return "." })
+	statAfterUnseenEnd(t, func(uintptr) string { return "" })
 }
 
 func TestACallThatALinkLeadsToWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
