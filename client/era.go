@@ -14,6 +14,9 @@ import (
 // the era in which it was learnt, and a shard answers only a client that knows its era.
 // Cached file data stays good, since no era gives a version's name to other bytes.
 
+// Era names the latest recovery that the client has heard of. It is 0 if there has been none.
+func (c *Client) Era() uint64 { return c.era.Load() }
+
 // enterEra acts on the era that a heartbeat tells of.
 func (c *Client) enterEra(era uint64) {
 	if era <= c.era.Load() {

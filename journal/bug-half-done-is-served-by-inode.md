@@ -1,6 +1,6 @@
 # Half of a rollback was served to whoever reached it by inode
 
-**State** Partly fixed: for credentials that are limited to it, but not for a program with a wider one that holds the directory.
+**State** Partly fixed: for limited credentials and for paths on a mount, but not for a Go program that keeps a `Node`.
 
 **Kind** Wrong answers.
 
@@ -18,5 +18,9 @@
 
 **Cost** Each request of a limited credential climbs from its subtrees to the root, in the shard's cache. After a recovery, a directory that a user has named so, with a large number, is closed to such a credential too.
 
-**What is left** A working directory or a bind mount from before the recovery still reads the half, if its credential covers more. A shard cannot tell it from an operator who came by the new name.
-The directories would need new tags, and mounts would have to keep the tag of each that they hold. That was not tried. `TestAHolderOfWhatIsHalfDoneIsNotServed` shows it, and is marked.
+**Second fix** A shard cannot tell a working directory from an operator who came by the new name, but a mount can: it gives the kernel a new node for each name of a directory.
+After a recovery it climbs once from each directory's node that is used. If it meets such a name, and the kernel has not come by that, the call gets ESTALE (`internal/mount/set_aside.go`). No tags were needed.
+The first use of a directory after a recovery therefore needs the shards of its ancestors. `TestAWorkingDirectoryInWhatIsHalfDoneIsNotServed` in `internal/lab/e2e` fails without it.
+
+**What is left** The library's `Node` is a plain number, the same for the holder and the operator. A file or a listing that was open before the recovery can also still be read.
+`TestAHolderOfWhatIsHalfDoneIsNotServed` shows the first, and is marked.

@@ -98,7 +98,11 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 	}
 	climbs := r.moves.climbs(r.caller.Pid, r.node)
 	for guides, tries, isStuck := 0, 0, false; ; ctx, guides = r.ctx, guides+1 {
+		era := r.client.Era()
 		attr, at, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
+		if err == nil {
+			err = r.refuseIfSetAside(at, era)
+		}
 		switch {
 		case isGone(err) || err == nil && at == (client.Place{}):
 			return attr, cmp.Or(r.letIntoRemoved(err), err)

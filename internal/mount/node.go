@@ -53,6 +53,8 @@ type node struct {
 
 	givesWaySince atomic.Pointer[time.Time] // Its fills, to a hold (lent_pages.go).
 
+	clearedIn atomic.Uint64 // Of a directory: an era in which it may be served (set_aside.go).
+
 	preloading sync.Once // See snapshot_pages.go.
 
 	// The kernel holds no attributes that are older than floor, and will accept none.

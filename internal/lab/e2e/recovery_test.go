@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -96,4 +97,46 @@ func TestMountsOutliveARecoveryThatLosesConfirmedChanges(t *testing.T) {
 	succeeds(t, "accept-recovery", "--dir", cluster.Dir)
 	awaitHealth(t, "--dir", cluster.Dir)
 	succeeds(t, "fsck", "--dir", cluster.Dir)
+}
+
+func TestAWorkingDirectoryInWhatIsHalfDoneIsNotServed(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 6, Seats: 3, Stores: 3, Shards: 2, Mounts: 1})
+	shot := cluster.MountPath(0) + "/shot"
+	check(t, os.MkdirAll(shot+"/take", 0o755))
+	render := func(text string) {
+		check(t, errors.Join(os.WriteFile(shot+"/frame", []byte(text), 0o644), os.WriteFile(shot+"/take/frame", []byte(text), 0o644)))
+	}
+	render("good")
+	check(t, os.Mkdir(shot+"/.snap/good", 0o755))
+	render("bad")
+	crew := cluster.Nodes(local.Meta)[3:]
+	copies := copyDisks(t, cluster, crew[:2])
+	succeeds(t, "snapshot", "rollback", "--yes", shot, "good")
+	check(t, os.Remove(shot+"/.snap/good"))
+	var held []*os.Root
+	for _, path := range []string{shot, shot + "/take"} {
+		dir, err := os.OpenRoot(path)
+		check(t, err)
+		defer dir.Close()
+		held = append(held, dir)
+	}
+	expect := func(want error) {
+		t.Helper()
+		for _, dir := range held {
+			if _, err := dir.ReadFile("frame"); !errors.Is(err, want) {
+				t.Errorf("a read in %s gives %v, and not %v", dir.Name(), err, want)
+			}
+		}
+	}
+
+	forceBack(t, cluster, crew, copies)
+	expect(syscall.ESTALE)
+	frames, err := filepath.Glob(shot + ".half-done-*/take/frame")
+	if check(t, err); len(frames) != 1 {
+		t.Fatalf("the new name leads to %q", frames)
+	}
+	expect(syscall.ESTALE)
+	check(t, os.Rename(filepath.Dir(filepath.Dir(frames[0])), shot))
+	expect(nil)
 }
