@@ -31,4 +31,4 @@ An independent reviewer (a model) proposed to look at the next call's start inst
 That costs a `readlink` for each step. `TestACallThatStartsWhereTheLastHasEndedIsNotTakenForIt` fails without it.
 
 **What is left** A path such as `/proc/self/fd/3` reaches the directory by none of those. After such an end, within a second and with the same registers, it is as old as the last call.
-`TestACallThatALinkLeadsToWhereTheLastHasEndedIsNotTakenForIt` shows it, and is marked. Comparing the paths would still miss a link that has changed in between. Only asking at every step is exact, and that has not been done.
+`TestAStatThatEndsInAnotherNamespacesMountIsNotContinued` shows it, and is marked. Comparing the paths would still miss a link that has changed in between. Only asking at every step is exact, and that has not been done.

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
@@ -186,12 +185,11 @@ func TestOnlyAReadGoesByAReadLease(t *testing.T) {
 	}
 }
 
-// statAfterUnseenEnd makes a stat end at the lookup of a directory, by a mount in another namespace. With the
-// same registers it then stats a path that leads from a descriptor of that directory to itself.
-func statAfterUnseenEnd(t *testing.T, pathBy func(fd uintptr) string) {
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root's mount sees its callers' system calls")
-	}
+// The first stat ends at the lookup of a directory, by a mount in another namespace. The second has the same registers.
+func TestACallThatStartsWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	labtest.NeedTool(t, "unshare")
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	d, buffer := withoutLeases(t), make([]byte, 1<<20) // It is too large to move with the stack.
@@ -212,17 +210,7 @@ func statAfterUnseenEnd(t *testing.T, pathBy func(fd uintptr) string) {
 		_ = stat(fmt.Sprint("/proc/", other.Process.Pid, "/root", d.b, "/covered"))
 	}
 	check(t, os.Chmod(d.a+"/covered", 0o700))
-	if errno := stat(pathBy(fd)); errno != 0 || status.Mode&0o777 != 0o700 {
+	if errno := stat(""); errno != 0 || status.Mode&0o777 != 0o700 {
 		t.Errorf("after a chmod, it has mode %o and error %d", status.Mode, errno)
 	}
-}
-
-func TestACallThatStartsWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
-	statAfterUnseenEnd(t, func(uintptr) string { return "" })
-}
-
-func TestACallThatALinkLeadsToWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
-	known.RacyBug(t, "two-calls-are-taken-for-one", func(t *testing.T) {
-		statAfterUnseenEnd(t, func(fd uintptr) string { return fmt.Sprint("/proc/self/fd/", fd) })
-	})
 }
