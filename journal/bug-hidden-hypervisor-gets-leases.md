@@ -26,3 +26,5 @@ With the option, a change now takes the round trips that it takes without. A mou
 
 **Why no fix seems to exist** A read under a lease sends nothing: that is what the option asks for. A machine that was paused with its clocks has, until a message arrives, the same state as one that was not, so it gives the same answer.
 That answer is right only if the change has waited for the machine, however long it is away, which S12 forbids.
+
+`TestTopFindsTheBusiestOfACrowd` now expects two calls for each new name, where it expected one. Its tolerance is the same third.

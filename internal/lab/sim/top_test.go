@@ -99,7 +99,7 @@ func checkTop(t *testing.T, byCalls, byBytes *admin.TopReport, shots int) {
 	if want := "namer /scratch writer /sim reader /textures /sim /textures\n"; got != want {
 		t.Errorf("the busiest are %s, want %s", got, want)
 	}
-	near("the namer's calls", namer.Calls, 20)
+	near("the namer's calls", namer.Calls, 40) // Each name takes a check of its path, and a commit.
 	near("the writer's bytes", writer.WrittenBytes, 2<<20)
 	near("the bytes that all read from the stores", byBytes.Total.ReadBytes, 1<<20)
 	near("the clients in a shot", float64(byBytes.Dirs[2].Clients), float64(*topClients/shots))
