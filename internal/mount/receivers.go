@@ -113,8 +113,9 @@ func (r controlled) Receive(name string, options client.SnapshotOptions) (snapsh
 func (r controlled) makeEntrance() (token uint64, entrance string, _ error) {
 	t := r.newTask(nil)
 	t.End()
-	if t.origin = *r.origin; !r.tasks.add(r.handle, t) {
-		return 0, "", syscall.EBUSY
+	t.origin = *r.origin
+	if err := r.tasks.add(r.handle, t); err != nil {
+		return 0, "", err
 	}
 	name, err := r.NewView(t.token, "", control.Backing{Live: true})
 	return t.token, r.tasks.gateName(t.uid) + "/" + name, err
