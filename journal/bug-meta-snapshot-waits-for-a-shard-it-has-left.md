@@ -18,12 +18,13 @@ A file of another shard is moved into a shot and out again. Later that shard's c
 By reading, a subdirectory that was removed or moved away does the same, so a long-lived sequence comes to depend on every crew.
 
 **Fix** After changes across shards, the timeline's leader goes through the directories, and asks each foreign shard for its sum below them. Where that is zero, a command notes that the shard has *left* (`timeline/leaving.go`).
-Snapshots, pins, `--flush` and schedules do without such a shard. Whatever brings it back clears the note all the way up, and a recovery voids all notes.
+Snapshots, pins and `--flush` do without such a shard. Whatever brings it back clears the note all the way up, and a recovery voids all notes.
 
 An inode can arrive between the shard's answer and the command. So the command reads the events since the answer's position, and passes over each directory that something has entered. It passes over all if a restore has run.
-Diffs, deletions, holds, reservations and a rollback's undo snapshot still use the set that only grows, since they concern the past too.
+Diffs, deletions, holds, reservations and [recoveries](bug-fix2-recovered-shard-haunts-a-snapshot.md) still use the set that only grows, since they concern the past too.
+So a schedule takes one snapshot while such a shard is down, and then waits: a recovery might not keep that one whole, so it can take no other's place.
 
-**Test** `leaving_test.go` in `internal/lab/sim`. Its first test fails without the fix, and its second if the command trusts the shard's answer. The first reproducer, with `--seats 3`, says "right".
+**Test** `leaving_test.go` in `internal/lab/sim`. Its first test fails without the fix, and its second if the command trusts the shard's answer. The first reproducer, with `--seats 3`, says "right". An independent tester (a model) checked 1,098 snapshots after 1,381 random moves.
 
 **Cost** While names keep changing across shards, the timeline's leader reads up to 8,000 directories a second in the background. Each `mkdir` climbs to the root once more.
 

@@ -33,4 +33,8 @@ Each client of the relay keeps to one shard. It caught that planted bug within i
 
 **Cost** A snapshot takes one more call to its shards, with no sync. Commits on those shards take one more call to the timeline while it is being made.
 A shard's new leader commits nothing until it has reached the timeline, and nor does a shard whose timeline fails in the midst of a snapshot.
-While a shard is down, no snapshot with a part there enters the timeline, where one used to wait in it. A rollback whose snapshot is of a wider tree then puts its undo snapshot in its own directory, after 2 s.
+While a shard is down, no snapshot with a part there enters the timeline, where one used to wait in it. Nor does a rollback begin whose undo snapshot has a part there.
+
+**Attack** An independent tester (a model) checked 2,346 snapshots and pins over 33,500 chained writes on real processes, with kills, pauses, TLS, an added shard and an upgrade. None was wrong, against 10 of 522 in the last release.
+The tester found two regressions: [a wrong date](bug-fix2-waiting-snapshot-is-misdated.md) and [a misplaced undo snapshot](bug-fix2-moved-undo-blocks-a-rollback.md).
+With the timeline's crew down and a shard's leader stopped, a save on that shard waited for over 25 s, where it took 37 ms. That is the cost above.

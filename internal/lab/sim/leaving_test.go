@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func TestASnapshotWaitsForAShardOnlyWhileThatHasAPartInIt(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		node := c.Connect("node")
 		fs := node.FS()
-		shot, far := dirsOnBothCrews(ctx, fs, "", must)
+		shot, far := dirsOnBothCrews(ctx, fs, must)
 		must(fs.WriteFile(ctx, far+"/note", nil))
 		expect := func(waits bool, after string, err error) {
 			must(err)
@@ -66,7 +67,7 @@ func TestAShardThatReturnsJustAfterItsAnswerHasNotLeft(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		node := c.Connect("node")
 		fs := node.FS()
-		shot, far := dirsOnBothCrews(ctx, fs, "", must)
+		shot, far := dirsOnBothCrews(ctx, fs, must)
 		asked, noteAsked := context.WithCancel(ctx)
 		defer noteAsked()
 		returned := make(chan struct{})
@@ -94,11 +95,47 @@ func TestASnapshotDoesWithoutAShardThatHasJustLeft(t *testing.T) {
 		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 			node := c.Connect("node")
 			fs := node.FS()
-			shot, far := dirsOnBothCrews(ctx, fs, "", must)
+			shot, far := dirsOnBothCrews(ctx, fs, must)
 			must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
 			if c.waitsForSecondCrew(ctx, node, shot, "review", must) {
 				t.Error("the snapshot waits for a shard that holds nothing of it")
 			}
 		})
+	})
+}
+
+// The shard's old disks still have the file in the shot, so by its history the file would be in the snapshot.
+func TestASnapshotIsNotWholeOnceAShardHasLostItsLeaving(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		fs := c.Connect("node").FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Rename(ctx, far+"/note", shot+"/note", 0)))
+		old := c.backUp(1)
+		must(fs.Rename(ctx, shot+"/note", far+"/note", 0))
+		time.Sleep(10 * time.Second)
+		must(errors.Join(fs.Mkdir(ctx, shot+"/.snap/good", 0o755), old.restore(ctx)))
+		if _, err := c.Connect("viewer").FS().Stat(ctx, shot+"/.snap/good"); !errors.Is(err, syscall.ENOENT) {
+			t.Errorf("the snapshot's name gives %v", err)
+		}
+	})
+}
+
+func TestAnOlderPinKeepsNoNewOneWaitingForAShardThatHasLeft(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node := c.Connect("node")
+		fs := node.FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		dir, err := fs.Resolve(ctx, shot)
+		must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note")))
+		older, _, err := node.Pin(ctx, dir)
+		must(errors.Join(err, fs.Unlink(ctx, shot+"/note")))
+		time.Sleep(5 * time.Second)
+		if c.waitsForSecondCrew(ctx, node, shot, "review", must) {
+			t.Error("the pin waits")
+		}
+		newer, _, err := node.Pin(ctx, dir)
+		if must(err); newer == older {
+			t.Error("the older pin is shared")
+		}
 	})
 }

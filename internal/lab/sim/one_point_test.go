@@ -144,7 +144,7 @@ func (c *Cluster) changesOnlyFrom(ctx context.Context, position uint64, task *cl
 func TestASnapshotIsOnePointOnAShardThatHasJustJoinedItsDirectory(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		boss, task := c.Connect("supervisor").FS(), c.Connect("task")
-		near, far := dirsOnBothCrews(ctx, task.FS(), "", must)
+		near, far := dirsOnBothCrews(ctx, task.FS(), must)
 		dir, err := task.FS().Resolve(ctx, far)
 		must(err)
 		var deaf atomic.Bool
@@ -171,8 +171,8 @@ func TestASnapshotIsOnePointOnAShardThatHasJustJoinedItsDirectory(t *testing.T) 
 }
 
 // dirsOnBothCrews makes two directories, of which near is on the timeline's crew.
-func dirsOnBothCrews(ctx context.Context, fs *client.FS, in string, must func(error)) (near, far string) {
-	near, far = in+"/a", in+"/b"
+func dirsOnBothCrews(ctx context.Context, fs *client.FS, must func(error)) (near, far string) {
+	near, far = "/a", "/b"
 	must(errors.Join(fs.MkdirAll(ctx, near, 0o755), fs.Mkdir(ctx, far, 0o755)))
 	dir, err := fs.Resolve(ctx, near)
 	if must(err); realm.Ino(dir.Ino).Shard()%2 == 1 {
@@ -184,7 +184,7 @@ func dirsOnBothCrews(ctx context.Context, fs *client.FS, in string, must func(er
 func TestSnapshotsThatWaitForACrewHoldUpNobodyOnAnother(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		node := c.Connect("node")
-		near, _ := dirsOnBothCrews(ctx, node.FS(), "", must)
+		near, _ := dirsOnBothCrews(ctx, node.FS(), must)
 		dir, err := node.FS().Resolve(ctx, near)
 		must(err)
 		for _, meta := range Names(c.Metas[3:]) {
@@ -216,7 +216,7 @@ func TestSnapshotsThatWaitForACrewHoldUpNobodyOnAnother(t *testing.T) {
 func TestAShardNeedsNoTimelineOnceASnapshotHasReturned(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		node := c.Connect("node")
-		_, far := dirsOnBothCrews(ctx, node.FS(), "", must)
+		_, far := dirsOnBothCrews(ctx, node.FS(), must)
 		must(node.FS().Mkdir(ctx, "/.snap/hourly", 0o755))
 		time.Sleep(time.Second)
 		for _, meta := range Names(c.Metas[:3]) {
@@ -226,5 +226,58 @@ func TestAShardNeedsNoTimelineOnceASnapshotHasReturned(t *testing.T) {
 		limited, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		must(node.FS().WriteFile(limited, far+"/frame", []byte("saved")))
+	})
+}
+
+// pauseSecondCrew returns when the crew will resume.
+func (c *Cluster) pauseSecondCrew(pause time.Duration) time.Time {
+	for _, meta := range Names(c.Metas[3:]) {
+		c.Net.Pause(meta)
+		time.AfterFunc(pause, func() { c.Net.Resume(meta) })
+	}
+	return time.Now().Add(pause)
+}
+
+func TestASnapshotThatHasWaitedHasTheDateOfItsContents(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, 10 * time.Second} {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			node := c.Connect("node")
+			dirsOnBothCrews(ctx, node.FS(), must)
+			resumed := c.pauseSecondCrew(pause)
+			made, err := node.CreateSnapshot(ctx, client.Root, "hourly", client.SnapshotOptions{})
+			if must(err); made.Created.Before(resumed) {
+				t.Errorf("the snapshot's date is %v too early", resumed.Sub(made.Created))
+			}
+		})
+	}
+}
+
+func TestARollbackWaitsUnfrozenForAShardOfItsUndoSnapshot(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node, task := c.Connect("node"), c.Connect("task")
+		near, _ := dirsOnBothCrews(ctx, node.FS(), must)
+		shot, err := task.FS().Resolve(ctx, near)
+		must(err)
+		good, err := node.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+		must(err)
+		answers := make(chan struct{})
+		c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			const relay = 3 // After a while, a call is tried through another node.
+			if method := call.Request.Method; method == wire.Alert.ID && c.isOfSecondCrew(call.To) || method == relay {
+				fate.HoldRequest = answers
+			}
+			return fate
+		})
+		time.AfterFunc(5*time.Second, func() {
+			defer close(answers)
+			if _, err := task.SetAttr(ctx, shot, client.AttrChange{Mode: new(uint32(0o700))}); err != nil {
+				t.Errorf("a change during the wait gives %v", err)
+			}
+		})
+		undo, err := node.Rollback(ctx, client.Place{Dir: shot}, good, client.RestoreOptions{})
+		<-answers
+		if must(err); undo.Dir != good.Dir {
+			t.Error("the undo snapshot is not beside the one that was restored")
+		}
 	})
 }

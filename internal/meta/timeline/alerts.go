@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/rounds"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -58,7 +59,9 @@ func (m *Machine) shardsToAlert(state pebble.Reader, command *pb.TimelineCommand
 	case len(command.GetChore().GetTake()) > 0:
 		dir = command.GetChore().Dir
 	case step.GetTakeUndo():
-		return readDir(state, m.restores[step.Restore].GetUndo().GetDir()).GetShards(), true
+		dir = m.restores[step.Restore].GetUndo().GetDir()
+	case command.GetRestore().GetRestore().GetUndo() != nil:
+		return update{Machine: m, state: state.(*kv.State), caller: command.Caller}.neighboursOf(command.GetRestore().Restore), true
 	case choice == nil:
 		return nil, false
 	case m.pinToShare(choice, caller.Subtrees) == nil:

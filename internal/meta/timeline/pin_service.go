@@ -68,10 +68,12 @@ func (l *leader) checkAnswering(ctx context.Context, shards []uint32) error {
 
 // hasChanged asks a pin's shards whether anything below its directory has changed since it was taken.
 func (l *leader) hasChanged(ctx context.Context, pin *pb.Snapshot, position uint64) (bool, error) {
-	// Another shard can have got a part of the tree only by a change at one of these.
+	// Another shard can have got a part of the tree only by a change at one of these. Nor can one have left without such a change.
+	var shards []uint32
+	l.group.View(func(state pebble.Reader) { shards = without(pin.Shards, l.machine.leftFrom(readDir(state, pin.Dir))) })
 	var calls errgroup.Group
 	var changed atomic.Bool
-	for _, shard := range pin.Shards {
+	for _, shard := range shards {
 		calls.Go(func() error {
 			// With the position, the shard first applies its parts of the changes that the timeline has decided.
 			header := &pb.Header{Shard: shard, Position: position}

@@ -83,7 +83,7 @@ func staysWith(pin *pb.Snapshot, subtrees []realm.Ino) bool {
 }
 
 func (u update) createPin(dir uint64, except []uint64) *pb.Snapshot {
-	pin := &pb.Snapshot{Sequence: u.next(), Dir: dir, Created: u.time, Shards: u.presentShards(u.state, dir)}
+	pin := &pb.Snapshot{Sequence: u.next(), Dir: dir, Created: u.time, Shards: readDir(u.state, dir).Shards}
 	pin.Name = fmt.Append(nil, "_pin-", pin.Sequence) // No named snapshot can be called so.
 	pin.Hidden = &pb.Hidden{Credential: u.caller.GetName(), Except: except}
 	for ino := range u.upward(dir) {

@@ -120,11 +120,9 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.EAGAIN)
 	}
 	if undo := job.Undo; undo != nil {
-		// It goes beside the snapshot, where people look, and keeps no subdirectory from being removed.
-		if undo.Dir = job.Snapshot.Dir; !u.under(job.Target.Dir, undo.Dir) || u.outside(undo.Dir) {
-			undo.Dir = job.Target.Dir
-		}
-		if u.delaysSnapshotOf(undo.Dir) {
+		undo.Dir = u.dirOfUndo(job)
+		u.date(undo)
+		if u.delaysSnapshotOf(undo.Dir) || u.lacksAlert(u.neighboursOf(job)) {
 			return refusal(syscall.EAGAIN)
 		}
 		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(undo.Dir).Bytes(undo.Name)) != nil || u.isPlannedUndo(undo) {
@@ -155,6 +153,19 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
 	return &pb.SnapshotOutcome{} // Until answerRestore.
+}
+
+// dirOfUndo puts a rollback's undo snapshot beside the restored one, where people look, and where it keeps no subdirectory from being removed.
+func (u update) dirOfUndo(job *pb.Restore) uint64 {
+	if !u.under(job.Target.Dir, job.Snapshot.Dir) || u.outside(job.Snapshot.Dir) {
+		return job.Target.Dir
+	}
+	return job.Snapshot.Dir
+}
+
+// neighboursOf returns the shards that a rollback needs only for its undo snapshot. It waits for those before it freezes anything.
+func (u update) neighboursOf(job *pb.Restore) []uint32 {
+	return without(u.presentShards(u.state, u.dirOfUndo(job)), u.presentShards(u.state, job.Target.Dir))
 }
 
 // spender returns the serial of a request's credential if that has only a share of the numbers, and otherwise 0.
@@ -214,8 +225,7 @@ func (u update) takeUndo(job *pb.Restore) any {
 		u.abortRestore(job, syscall.ECANCELED)
 		return wire.Refused(syscall.ECANCELED)
 	}
-	// The target may have been moved meanwhile. Nor must it stay frozen for a silent shard that holds only its neighbours.
-	if !u.under(job.Target.Dir, undo.Dir) || u.lacksAlert(readDir(u.state, undo.Dir).GetShards()) {
+	if !u.under(job.Target.Dir, undo.Dir) { // The target has been moved meanwhile.
 		undo.Dir = job.Target.Dir
 	}
 	errno := syscall.Errno(u.createSnapshot(undo).Errno)

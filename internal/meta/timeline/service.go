@@ -138,7 +138,6 @@ func handle[Q, R any](s *Service, method wire.Method[Q, R], answer func(*leader,
 }
 
 func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand) (*R, error) {
-	command.Time = time.Now().UnixNano()
 	if caller := wire.Caller(ctx); caller.Role != 0 {
 		command.Caller = wire.EncodeHolder(caller)
 	}
@@ -159,6 +158,7 @@ func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand)
 		}
 		until = l.ctx
 	}
+	command.Time = time.Now().UnixNano()
 	return replica.Ask[R](until, l.group, kv.Encode(nil, command))
 }
 

@@ -64,9 +64,6 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 		return refusal(syscall.ENOENT)
 	}
 	key, shards := snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name), u.presentIn(dir)
-	if u.isUndo(snapshot) { // A recovery goes by its shards, and the rollback may bring back any.
-		shards = dir.Shards
-	}
 	if existing := kv.Get[pb.Snapshot](u.state, key); existing != nil {
 		// Whoever is told that it exists must be able to read it.
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
@@ -74,13 +71,24 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) || u.lacksAlert(shards) {
 		return refusal(syscall.EAGAIN)
 	}
-	snapshot.Sequence, snapshot.Shards = u.next(), shards
+	// It lists the shards that have left too, since a recovery may take one back to before that.
+	snapshot.Sequence, snapshot.Shards = u.next(), dir.Shards
+	if !u.isUndo(snapshot) { // A recovery knows that by the date which it got when its tree was frozen.
+		u.date(snapshot)
+	}
 	kv.Put(u.state, key, snapshot)
 	u.listReservation(snapshot)
 	u.totals.Snapshots++
 	u.totals.LastSnapshot = snapshot.Sequence
 	u.emit(&pb.Event{What: &pb.Event_Created{Created: snapshot}})
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: &pb.Milestone{Position: snapshot.Sequence, Shards: shards}}
+}
+
+// date replaces the date of a snapshot's request, which may have waited for a shard for any time.
+func (u update) date(snapshot *pb.Snapshot) {
+	if u.alerted != nil {
+		snapshot.Created = u.time
+	}
 }
 
 // isMeant reports whether what has a name, which may be nil, is the snapshot that a request
