@@ -45,7 +45,7 @@ func (r *request) beginFill(file *client.File) error {
 	if began := since.Load(); began != nil && time.Since(*began) > givingWayTime {
 		giveWay = nil
 	}
-	err := file.BeginFill(r.ctx, giveWay)
+	err := file.BeginFill(client.ForMapper(r.ctx, r.mapper()), giveWay)
 	if errors.Is(err, client.ErrGaveWay) {
 		since.CompareAndSwap(nil, new(time.Now()))
 	} else {

@@ -156,6 +156,13 @@ func (f *File) IsDirect(handle uint64) bool {
 	return f.handles[handle].Direct
 }
 
+// IsMappable reports whether a handle allows a shared mapping that can be written.
+func (f *File) IsMappable(handle uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.handles[handle].Mappable
+}
+
 // IsByChoice reports whether a handle is cached, though it could have been direct.
 func (f *File) IsByChoice(handle uint64) bool {
 	f.mu.Lock()
@@ -181,6 +188,18 @@ func (f *File) MappableHandle() (newest uint64, found bool) {
 		}
 	}
 	return newest, newest != 0
+}
+
+// MappableHandles returns all of them.
+func (f *File) MappableHandles() (all []uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for handle, how := range f.handles {
+		if how.Mappable {
+			all = append(all, handle)
+		}
+	}
+	return all
 }
 
 // HasPlainWriter reports whether any handle was opened for writing, without O_APPEND.

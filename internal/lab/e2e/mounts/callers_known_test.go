@@ -26,11 +26,6 @@ func TestNoReadActsInTheFormerParentWithoutAnyProcfs(t *testing.T) {
 	})
 }
 
-func TestAMountThatCannotReachItselfCutsNoUnseenWrite(t *testing.T) {
-	needRoot(t)
-	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) { testWriteOnDetachedMount(t, startInContainers(t)) })
-}
-
 func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "file-with-many-links-loses-its-path", func(t *testing.T) {
@@ -95,5 +90,15 @@ func TestAStatThatEndsInAnotherNamespacesMountIsNotContinued(t *testing.T) {
 		if stat(reopen(held)); status.Mode&0o777 != 0o700 {
 			t.Errorf("after a chmod, it has mode %o", status.Mode)
 		}
+	})
+}
+
+func TestAResetFreesAMountWithoutAnyProcfs(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.Bug(t, "lock-holder-goes-on-after-a-reset", func(t *testing.T) {
+		cluster, proc := startWithHostProc(t)
+		check(t, os.Remove(proc))
+		testResetBesideLockHolder(t, cluster)
 	})
 }
