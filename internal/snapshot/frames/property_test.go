@@ -112,6 +112,14 @@ func (s *shot) newPass() {
 	s.passes[0] = path.Join(shotDir, "new", strings.ReplaceAll(oneOf(s, passLayouts...), "P", oneOf(s, passWords...)))
 }
 
+// maybeNewPass leaves it to chance whether a snapshot has the first take of the pass to be spoilt.
+func (s *shot) maybeNewPass() {
+	if s.vacancies = map[string]inode{}; s.IntN(2) == 0 {
+		s.newPass()
+		s.render(s.passes[0], s.first, s.last)
+	}
+}
+
 // arrive renders a new pass elsewhere, where a snapshot has it, and moves its directory into the shot.
 func (s *shot) arrive() {
 	s.newPass()
@@ -198,6 +206,21 @@ var spoilings = map[string]func(s *shot){
 		s.subtree = shotDir
 		s.renderAgain(s.someFrames())
 	},
+	"a pass is lost when the shot gives way to a new one, or to one that the snapshot has too": func(s *shot) {
+		s.render(s.home(s.passes[0])+"/extra.%04d.exr", s.first, s.last)
+		steps := []func(){func() { s.snapshot("show") }, func() {
+			s.write("show/next/notes.txt", narrow)
+			for _, p := range s.passes {
+				s.render(strings.Replace(p, shotDir, "show/next", 1), s.first, s.last)
+			}
+		}}
+		for _, i := range s.Perm(len(steps)) {
+			steps[i]()
+		}
+		s.remove(shotDir)
+		s.rename("show/next", shotDir)
+		s.setRange()
+	},
 	"a pass is lost when another directory takes the place of its own": func(s *shot) {
 		s.render(shotDir+"/new/fog.%04d.exr", s.first, s.last)
 		s.render("other/new/rim.%04d.exr", s.first, s.last)
@@ -228,6 +251,16 @@ var spoilings = map[string]func(s *shot){
 		s.newPass()
 		s.render(s.passes[0], s.first, s.last)
 		s.renderAgain(s.someFrames())
+	},
+	"half a second take, and a patch of every frame": func(s *shot) {
+		s.maybeNewPass()
+		s.renderAgain(s.someFrames())
+		s.each(s.passes[0], s.first, s.last, s.patch)
+	},
+	"half a second take that writes only a few bytes": func(s *shot) {
+		s.maybeNewPass()
+		first, last := s.someFrames()
+		s.each(s.passes[0], first, last, s.patch)
 	},
 	"a rollback to half a second take": func(s *shot) {
 		s.renderAgain(s.someFrames())
@@ -261,6 +294,7 @@ var changes = map[string]func(s *shot){
 		s.render(s.passes[0], s.first+1, s.first+1)
 	},
 	"a pass that is moved in, and a whole second take": func(s *shot) { s.arrive(); s.render(s.passes[0], s.first, s.last) },
+	"a patch of every frame":                           func(s *shot) { s.maybeNewPass(); s.each(s.passes[0], s.first, s.last, s.patch) },
 	"a renamed pass": func(s *shot) {
 		s.renamePass()
 		s.passes[0] = shotDir + "/%d"
