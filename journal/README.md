@@ -322,6 +322,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
+| [A truncation passed the mapped writes to its file, if its thread had once had ESTALE](bug-fix2-truncate-skips-stores-after-an-estale.md) | Fixed |
+| [In a container, a plain write failed after another mount had shortened the file](bug-fix2-rotated-log-fails-a-plain-write.md) | Fixed |
+| [A worker that was killed while it filled a mapped frame left it finished](bug-fix2-killed-worker-leaves-a-finished-frame.md) | Fixed |
+| [A pool that ended its idle workers left a finished frame unfinished](bug-fix2-pool-of-workers-spoils-a-finished-frame.md) | Fixed |
 | [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly |
 | [In an outage, a killed program stayed half a second for each file that it had written](bug-promise-killed-writer-waits-for-each-file.md) | Fixed |
 | [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |

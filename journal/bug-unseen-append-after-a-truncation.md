@@ -10,11 +10,11 @@ The same call also lands at the former end if another mount has left a gap since
 
 **Cause** The kernel makes it a write at its own idea of the end. The mount refuses such a write only if it would cover [written bytes](bug-mount-append-goes-to-wrong-place.md).
 
-**Fix** For a piece beyond the true end, the mount measures the kernel's size. If the piece begins there, and the host's procfs shows no plain write, it gets EINTR and the size is lowered. Either kind of call is then right when it is repeated.
+**Fix** For a piece beyond the true end, the mount measures the kernel's size. If the piece begins there, and the host's procfs shows an append, it gets EINTR and the size is lowered. The call is then right when it is repeated.
 The first version lowered the size without the inode's lock, and its test failed once: the repeat had taken the old size just before.
 
-**What is left** The gap, and a lookup that lowers the size just after the call has taken its offset. Refusing a write into a gap was tried, and fails programs that fill adjoining ranges.
+**What is left** A mount without the host's procfs, where refusing [failed plain writes](bug-fix2-rotated-log-fails-a-plain-write.md). The gap, and a lookup that lowers the size just after the call has taken its offset. Refusing a write into a gap was tried, and fails programs that fill adjoining ranges.
 
 **Test** `TestAnUnseenAppendFollowsAnotherMountsTruncation`. `TestAnUnseenAppendFollowsAnotherMountsGap` is expected to fail.
 
-**Cost** Where no procfs shows the call, a plain write at the former end of a file that another mount has shortened gets EINTR too.
+**Cost** One search of the host's procfs after such a truncation.

@@ -12,6 +12,7 @@
 
 **What is left** In each of these the mount gets the same requests as from a writer that ends well, and has nobody to ask.
 - Before Linux 6.15, a mapper whose parent reaps it before the RELEASE has been handled. The kernel has forgotten its status.
+- A forked worker that only maps the file, if it alone gets SIGTERM, [as idle ones do](bug-fix2-pool-of-workers-spoils-a-finished-frame.md), or if all its pages were in memory.
 - A pipe's writer. The `cat` has ended well.
 - A writer outside the mount's pid namespace. The host's procfs would show it, but that search took over 100 ms, and every close would need one.
 

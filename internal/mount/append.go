@@ -18,8 +18,9 @@ import (
 //
 // All pieces of an append follow the first, whatever size the kernel is told meanwhile. So a piece that continues a possible append is one too.
 //
-// If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes,
-// or land beyond an end that it has lowered. It tells the kernel that end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
+// If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes.
+// Beyond an end that another client has lowered, it refuses only one that the host's procfs shows to be an append.
+// It tells the kernel that end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
 
 var errMayAppend = errors.New("a write that may be an append would cover another mount's bytes")
 
@@ -42,7 +43,9 @@ func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bo
 			return byDescriptor, nil
 		}
 		if mayBeginCall && r.isAtShortenedEnd(in) {
-			return false, r.refuseUnlessPlain(in)
+			if plain, appends := r.hiddenKindsOfWrite(in); appends && !plain {
+				return false, errMayAppend
+			}
 		}
 		var err error // Programs that write adjoining ranges send just such a piece.
 		if inGap, err = r.files.get(in.Fh).MayBeGap(r.ctx, in.Offset, int(in.Size)); inGap || err != nil {
@@ -74,9 +77,17 @@ func (r *request) isAtShortenedEnd(in *fuse.WriteIn) bool {
 	return err == nil && size == in.Offset
 }
 
-// refuseUnlessPlain judges a piece that may be an append at a former end, and would cover another client's bytes or leave a gap.
+// hiddenKindsOfWrite reports neither unless the host's procfs shows the caller.
+func (r *request) hiddenKindsOfWrite(in *fuse.WriteIn) (plain, appends bool) {
+	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() {
+		return false, false
+	}
+	return r.host.KindsOfWrite(inodeNumber(r.node.ID), in.Offset, lookLimit)
+}
+
+// refuseUnlessPlain judges a piece that may be an append at a former end, and would cover another client's bytes.
 func (r *request) refuseUnlessPlain(in *fuse.WriteIn) error {
-	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
+	if plain, appends := r.hiddenKindsOfWrite(in); !plain || appends {
 		return errMayAppend
 	}
 	go r.catchUpPast(r.fileSystem.ctx, r.node, in.Offset) // Or each of the caller's next writes would take such a search.

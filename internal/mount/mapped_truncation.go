@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // The kernel writes no page of a file back while it waits for the answer to a truncation, which must still follow
@@ -14,8 +15,24 @@ import (
 
 // sendsTruncationBack is for one by path, which is confirmed before its answer. It waits for them during its second walk (unlocked_wait.go).
 func (r *request) sendsTruncationBack(in *fuse.SetAttrIn) bool {
-	isByPath := in.Valid&fuse.FATTR_FH == 0
-	return isByPath && !r.secondWalks.take(in.Pid) && in.Size > 0 && r.node.mapped.MayHaveWrites() && r.systemCall().Number == unix.SYS_TRUNCATE
+	if in.Valid&fuse.FATTR_FH != 0 {
+		return false
+	}
+	r.secondWalks.take(in.Pid) // Or the thread's next change would pass for a second walk.
+	return !r.secondTruncations.take(in.Pid) && in.Size > 0 && r.node.mapped.MayHaveWrites() && r.systemCall().Number == unix.SYS_TRUNCATE
+}
+
+// noteIfTruncating accompanies ESTALE. The kernel repeats a truncation only once, but that of another call must not count.
+func (r *request) noteIfTruncating() {
+	const getAttr, readLink, getXattr = 3, 5, 22 // From linux/fuse.h.
+	switch r.op {
+	case opLookup, getAttr, opSetAttr, readLink, getXattr:
+		var watch caller.Watch
+		defer watch.Close()
+		if call := watch.SystemCall(r.caller.Pid); call == caller.Unknown || call.Number == unix.SYS_TRUNCATE {
+			r.secondTruncations.note(r.caller.Pid, false)
+		}
+	}
 }
 
 // truncationContext is for one by descriptor. The kernel writes the pages back after the answer, and only then

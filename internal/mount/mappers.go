@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -55,6 +56,10 @@ func (f *fileSystem) watchMapper(a *audience, process uint32) {
 	}
 }
 
+func (a *audience) isOfCrewLocked(process uint32) bool {
+	return process == a.author || slices.Contains(a.crew, process)
+}
+
 func (a *audience) indexOfMapperLocked(process uint32) int {
 	return slices.IndexFunc(a.mappers, func(exit *caller.Exit) bool { return exit.Process == process })
 }
@@ -66,9 +71,10 @@ func (r *request) noteCloseByMapper(in *fuse.FlushIn) {
 	}
 	a, process := r.audienceOf(in.Fh), caller.Process(in.Pid)
 	a.mu.Lock()
-	isKnown := slices.Contains(a.crew, process) || a.indexOfMapperLocked(process) >= 0
+	isOfCrew, isWatched := a.isOfCrewLocked(process), a.indexOfMapperLocked(process) >= 0
 	a.mu.Unlock()
-	if !isKnown { // Most are children between a fork and an exec.
+	// Most others are children between a fork and an exec. One that is dying has lost its mappings already.
+	if !isOfCrew && (!isWatched || caller.DiesOfSignal(in.Pid)) {
 		return
 	}
 	if maps, _ := r.mapsForWriting(mapsLimit); maps {
@@ -83,12 +89,13 @@ func (r *request) noteCloseByMapper(in *fuse.FlushIn) {
 	}
 }
 
-// forgetMappers reports whether a signal has ended any of a handle's.
+// forgetMappers reports whether a signal has ended any of a handle's. A mere worker's SIGTERM does not count, since a pool ends idle ones so.
 func (f *fileSystem) forgetMappers(a *audience) (died bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, exit := range a.mappers {
-		died = died || exit.IsBySignal()
+		signal := exit.Signal()
+		died = died || signal != 0 && (signal != syscall.SIGTERM || a.isOfCrewLocked(exit.Process))
 		f.exits.Forget(exit)
 	}
 	a.mappers = nil

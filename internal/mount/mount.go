@@ -116,6 +116,9 @@ type fileSystem struct {
 
 	audiences sync.Map     // Has an *audience for the number of each open file (fenced.go).
 	exits     caller.Exits // Of their mappers.
+
+	secondTruncations secondWalks // Those of secondWalks that may be in a truncate(2).
+
 	dying     dyingThreads
 	remounts  remounts
 	receivers receivers

@@ -20,6 +20,7 @@ type request struct {
 	*fileSystem
 	ctx           context.Context // It is life, or is derived from that.
 	life          *requestContext
+	op            uint32
 	caller        requester
 	opcode        uint32
 	node          *node
@@ -39,7 +40,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	if held := f.receivers.heldBy(header.Pid, n); held != nil {
 		ctx.inner = client.Receiving(ctx.inner, held)
 	}
-	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, opcode: header.Opcode, node: n}
+	r := request{fileSystem: f, ctx: ctx, life: ctx, op: header.Opcode, caller: requester{Caller: header.Caller}, opcode: header.Opcode, node: n}
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if locksItsNode(header.Opcode) {

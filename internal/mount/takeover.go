@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -185,6 +186,7 @@ func (r restorer) restoreCalls(saved callsState) {
 		r.relinks.add(linkCall{call.Thread, call.Name})
 	}
 	r.secondWalks.mustWait, r.walkers.hidden = saved.SecondWalks, r.client.BeginWalk(client.Root)
+	r.secondTruncations.mustWait = maps.Clone(saved.SecondWalks)
 	for thread, s := range saved.Strays {
 		r.moves.lastStray = time.Now()
 		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray, nil}

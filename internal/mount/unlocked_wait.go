@@ -61,6 +61,7 @@ func (s *secondWalks) takeWait(thread uint32) bool {
 // stale returns ESTALE, for a request that may belong to a call by path.
 func (r *request) stale() fuse.Status {
 	r.secondWalks.note(r.caller.Pid, r.waitsUnlocked)
+	r.noteIfTruncating()
 	return fuse.Status(syscall.ESTALE)
 }
 

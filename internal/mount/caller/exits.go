@@ -56,12 +56,18 @@ func (all *Exits) Forget(e *Exit) {
 
 func (e *Exit) isReaped() bool { return errors.Is(unix.PidfdSendSignal(e.fd, 0, nil, 0), unix.ESRCH) }
 
-// IsBySignal reports whether a signal has ended the process, or is doing so.
+// Signal returns the one that has ended the process, or is doing so, or else 0.
 // Before Linux 6.15 the kernel forgets that once the parent has been told.
-func (e *Exit) IsBySignal() bool {
-	if DiesOfSignal(e.Process) && !e.isReaped() {
-		return true
+func (e *Exit) Signal() syscall.Signal {
+	const exitCode, signalBits = 52, 0x7f
+	if DiesOfSignal(e.Process) {
+		if status := statOf(e.Process).value(exitCode); !e.isReaped() && status != 0 {
+			return syscall.Signal(status & signalBits)
+		}
 	}
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	return unix.IoctlPidfdInfo(e.fd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 && syscall.WaitStatus(info.Exit_code).Signaled()
+	if unix.IoctlPidfdInfo(e.fd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
+		return 0
+	}
+	return syscall.Signal(info.Exit_code & signalBits)
 }

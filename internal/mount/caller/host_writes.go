@@ -37,20 +37,22 @@ func writesTo(inode uint64, threads []Thread) (found []hostWrite) {
 	return found
 }
 
-// IsPlainWrite reports whether a thread is waiting in a write or a splice that can have a piece at an offset of a file, and none
-// in an append to it. The kernel lets a file have one write at a time. Like FlushWaiters, this is slow.
+// KindsOfWrite reports whether a thread is waiting in a write or a splice that can have a piece at an offset of a file, and whether
+// one is in an append to it. The kernel lets a file have one write at a time. Like FlushWaiters, this is slow.
 // The limit is for a caller that has yet to fall asleep.
-func (h Host) IsPlainWrite(inode, offset uint64, limit time.Duration) bool {
+func (h Host) KindsOfWrite(inode, offset uint64, limit time.Duration) (plain, appends bool) {
 	threads := h.possibleCallers()
-	fits := func(w hostWrite) bool { return w.splices || w.Offset <= offset && offset-w.Offset < w.MaxBytes }
 	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(reviewPause) {
-		if all := writesTo(inode, threads); slices.ContainsFunc(all, func(w hostWrite) bool { return w.appends }) {
-			return false
-		} else if slices.ContainsFunc(all, fits) {
-			return true
+		all := writesTo(inode, threads)
+		appends = slices.ContainsFunc(all, func(w hostWrite) bool { return w.appends })
+		plain = slices.ContainsFunc(all, func(w hostWrite) bool {
+			return w.splices || !w.appends && w.Offset <= offset && offset-w.Offset < w.MaxBytes
+		})
+		if plain || appends {
+			break
 		}
 	}
-	return false
+	return plain, appends
 }
 
 // CurrentWrite returns the write that a file has under way, unless several threads could be making it. It is as slow.

@@ -221,3 +221,18 @@ func writeAfterTruncation(name string, flags int, size int64, put func(*os.File,
 		wantFile(t, d.b+"/log", want)
 	}}
 }
+
+func TestAnUnseenPlainWriteGoesOnAfterAnotherMountsTruncation(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster, proc := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}), t.TempDir()
+	check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
+	blind, log := mountInPidNamespace(t, cluster, "--host-proc", proc), cluster.MountPath(0)+"/log"
+	check(t, unix.Unmount(proc, unix.MNT_DETACH))
+	file := open(t, blind+"/log", os.O_CREATE|os.O_WRONLY)
+	writeAt(t, file, 0, "old")
+	check(t, errors.Join(file.Sync(), os.Truncate(log, 0)))
+	_, err := unix.Pwrite(int(file.Fd()), []byte("new"), 3)
+	check(t, errors.Join(err, file.Close()))
+	wantFile(t, log, "\x00\x00\x00new")
+}

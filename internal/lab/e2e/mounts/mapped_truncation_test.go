@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
 
 func TestATruncationFollowsMappedWritesToItsOwnFile(t *testing.T) {
 	needProcfs(t)
-	playAll(t, scenario{"by path", testTruncationByPath}, scenario{"by descriptor", testTruncationsBesideCommits})
+	playAll(t, scenario{"by path", testTruncationByPath}, scenario{"after an ESTALE", testTruncationAfterESTALE}, scenario{"by descriptor", testTruncationsBesideCommits})
 }
 
 func testTruncationByPath(t *testing.T, d dirs) {
@@ -43,4 +46,21 @@ func testTruncationsBesideCommits(t *testing.T, d dirs) {
 		}
 		return err
 	})
+}
+
+func testTruncationAfterESTALE(t *testing.T, d dirs) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	write(t, d.a+"/other", string(make([]byte, 8<<20)))
+	check(t, os.Mkdir(d.a+"/.snap/old", 0o755))
+	old := open(t, d.a+"/.snap/old/other", os.O_RDONLY)
+	check(t, unix.Rmdir(d.a+"/.snap/old"))
+	labtest.Eventually(t, time.Minute, func() error {
+		check(t, unix.Fadvise(int(old.Fd()), 0, 0, unix.FADV_DONTNEED))
+		if _, err := old.ReadAt(make([]byte, 1), 7<<20); !errors.Is(err, unix.ESTALE) {
+			return fmt.Errorf("a read in a deleted snapshot gave %w", err)
+		}
+		return nil
+	})
+	testTruncationByPath(t, d)
 }

@@ -22,6 +22,9 @@ func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
 		"close(); store(); msync(); die()": true,
 		"close(); store()":                 false,
 		"store(); unmap(); close(); die()": false,
+		"close(); worker(15); msync()":     false,
+		"close(); worker(9)":               true,
+		"worker(9)":                        true,
 	} {
 		scenarios = append(scenarios, scenario{steps, func(t *testing.T, d dirs) { testEndOfMapper(t, d.a, steps, unfinished) }})
 	}
@@ -42,6 +45,7 @@ os.write(f, bytes(100))
 c.mmap.restype = ctypes.c_void_p
 pages = ctypes.c_void_p(c.mmap(None, 100, 3, 1, f, ctypes.c_long(0)))
 close, store, die = lambda: os.close(f), lambda: ctypes.memset(pages, 1, 50), lambda: os.kill(os.getpid(), 9)
+worker = lambda signal: os.wait() if os.fork() else (store(), os.kill(os.getpid(), signal))
 msync, unmap = lambda: c.msync(pages, 100, 4), lambda: c.munmap(pages, 100)
 `+steps+`"`)
 	wantUnfinishedIn(t, shot, unfinished)
