@@ -21,6 +21,10 @@ func TestATruncationFollowsMappedWritesToItsOwnFile(t *testing.T) {
 
 func testTruncationByPath(t *testing.T, d dirs) {
 	write(t, d.a+"/frame", string(make([]byte, 3*page)))
+	storeAndTruncate(t, d)
+}
+
+func storeAndTruncate(t *testing.T, d dirs) {
 	memory := mapShared(t, open(t, d.a+"/frame", os.O_RDWR), page)
 	for i, name := range []string{"x", "y"} {
 		copy(memory, name)
@@ -51,6 +55,7 @@ func testTruncationsBesideCommits(t *testing.T, d dirs) {
 func testTruncationAfterESTALE(t *testing.T, d dirs) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	write(t, d.a+"/frame", string(make([]byte, 3*page)))
 	write(t, d.a+"/other", string(make([]byte, 8<<20)))
 	check(t, os.Mkdir(d.a+"/.snap/old", 0o755))
 	old := open(t, d.a+"/.snap/old/other", os.O_RDONLY)
@@ -62,5 +67,5 @@ func testTruncationAfterESTALE(t *testing.T, d dirs) {
 		}
 		return nil
 	})
-	testTruncationByPath(t, d)
+	storeAndTruncate(t, d)
 }
