@@ -20,8 +20,8 @@
 **What failed** We had `realmfs pin` get and set ACLs in the task's place, through [a seccomp listener](bug-task-directory-lock-excludes-nobody.md). `cp -a` then kept 3,100 ACLs of 3,100.
 But under a timer of 100 Hz, 113 and 152 of 5,000 copies on a local disk failed with EINTR, and `ls -l` of 3,000 files took 3.6 s in place of 0.04. So it was left out.
 
-**Why only a privileged program can mend it** Without `CAP_SYS_ADMIN`, a process gets a mount namespace only with a user namespace that it owns. The kernel refuses the ACL there before it asks any file system.
-Root's mount could write full maps for that namespace, but its owner can enter it with every capability, and so become any mapped user. So the namespace must be made by a setuid program, or the task be started by root.
-A second reader has yet to check this.
+**What is left to try** That real attempt failed, and a privileged fix is untried. Without `CAP_SYS_ADMIN`, a process gets a mount namespace only with a user namespace that it owns. The kernel refuses the ACL there before it asks any file system.
+Root's mount could write full maps for that namespace, but its owner can enter it with every capability, and so become any mapped user.
+A second reader (a model) found that this shows only that a fix which keeps the user namespace needs privilege. Root's mount has that, and failing safely has not been tried either.
 
 **Test** `TestReproducers/client-pinned-task-cannot-copy-acls`, which is expected to fail.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -178,7 +179,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 
 // EndTask follows the end of the task's processes. A loss whose origin is unknown fails every task that was running.
 func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
-	if err := r.awaitMappedWrites(); err != nil {
+	if err := cmp.Or(r.awaitMappedWrites(), r.checkChangedPlaces(token)); err != nil {
 		return verdict, err
 	}
 	unconfirmed := r.client.Settle(r.ctx)

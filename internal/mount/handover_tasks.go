@@ -18,6 +18,7 @@ type taskState struct {
 	Entries            int
 	Refused            []string
 	Displaced          string
+	ChangedBelow       []client.Node
 	Shown              []placeState
 	RolledBack, Bereft bool
 }
@@ -67,6 +68,9 @@ func (s saver) saveTask(t *task) int {
 	}
 	for name, source := range t.sources {
 		saved.Sources[name] = sourceState{source.attr, s.saveView(source.view), source.gates}
+	}
+	for dir := range t.changedBelow.Range {
+		saved.ChangedBelow = append(saved.ChangedBelow, dir.(client.Node))
 	}
 	for _, at := range t.shown {
 		saved.Shown = append(saved.Shown, placeState{at.Dir.Number, at.Name})
@@ -134,6 +138,9 @@ func (r restorer) restoreTask(t *task, saved taskState) {
 	}
 	for name, s := range saved.Sources {
 		t.sources[name] = offer{source{s.Attr, r.viewByNumber[s.View]}, s.Gates}
+	}
+	for _, dir := range saved.ChangedBelow {
+		t.changedBelow.Store(dir, true)
 	}
 	for _, at := range saved.Shown {
 		if dir := r.table.Find(at.Dir); dir != nil {

@@ -47,6 +47,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	}
 	if followsMappedWrites(header.Opcode) {
 		r.attribute(0)
+		r.noteChangeBelow()
 		r.waitsUnlocked = r.awaitMappedWritesOrLeave(header.Opcode)
 	}
 	return r

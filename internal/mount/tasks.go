@@ -51,9 +51,10 @@ type task struct {
 	origin client.Origin  // It has the task, and those that it runs in.
 	leader *caller.Handle // Its 'realmfs pin', or nil if that is hidden.
 
-	live       []uint64 // The directories in which it writes, and the files that it has inherited for writing.
-	displaced  string   // A live directory that it has used after the path had ceased to lead there (view_places.go).
-	rolledBack bool     // A rollback has cost it writes.
+	live         []uint64 // The directories in which it writes, and the files that it has inherited for writing.
+	displaced    string   // A live directory that it has used after the path had ceased to lead there (view_places.go).
+	changedBelow sync.Map // Has the client.Node of each live directory in whose subdirectories it has made changes.
+	rolledBack   bool     // A rollback has cost it writes.
 
 	sources  map[string]offer
 	releases []func() // Of its pins.

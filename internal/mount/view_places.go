@@ -1,12 +1,16 @@
 package mount
 
 import (
+	"cmp"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // The names of a view never change (views.go), but any client can move or replace the live directory behind one. The view cannot follow the
@@ -84,6 +88,41 @@ func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
 		return r.stale()
 	}
 	return fuse.OK
+}
+
+// noteChangeBelow follows attribute for a change. That may start in a working directory below a live one, and so pass no checkPlace.
+func (r *request) noteChangeBelow() {
+	if len(r.origin.Tasks) == 0 {
+		return
+	}
+	var t *task
+	if caller.IsVisible(r.caller.Pid) {
+		t, _ = r.callersTask()
+	}
+	for n, depth := r.table.Parent(r.node), 0; n != nil && depth <= realm.MaxDepth; n, depth = r.table.Parent(n), depth+1 {
+		if t = cmp.Or(t, n.task.Load()); t != nil && (depth > 0 || r.node.ID.IsDir()) && slices.Contains(t.live, n.ID.Ino) {
+			t.changedBelow.LoadOrStore(n.ID, true)
+		}
+	}
+}
+
+// checkChangedPlaces fails a task at its end if such changes are no longer at their paths.
+func (r *request) checkChangedPlaces(token uint64) error {
+	var changed []*view
+	err := r.tasks.with(r.caller.Uid, token, func(t *task) error {
+		for _, s := range t.sources {
+			if _, found := t.changedBelow.Load(s.attr.Node); found && s.view != nil {
+				changed = append(changed, s.view)
+			}
+		}
+		return nil
+	})
+	for _, v := range changed {
+		if status := r.checkWay(v, v.way); !status.Ok() && !v.task.Failed() {
+			return syscall.Errno(status)
+		}
+	}
+	return err
 }
 
 func (all *tasks) noteDisplaced(v *view) {

@@ -42,3 +42,23 @@ func TestADirectorysLockOutlastsANewNameFromAnotherMount(t *testing.T) {
 		}
 	}})
 }
+
+func TestATaskFailsThatWritesFromBelowAMovedLiveDirectory(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	test := scenario{"move", func(t *testing.T, d dirs) {
+		check(t, os.MkdirAll(d.a+"/out/beauty", 0o755))
+		write(t, d.a+"/out/beauty/old", "")
+		maker, rewriter, idler := startIn(t, d.a+"/out"), startIn(t, d.a+"/out"), startIn(t, d.a+"/out")
+		maker.do("cd beauty", "")
+		rewriter.do("cd beauty", "")
+		check(t, os.Rename(d.b+"/out", d.b+"/moved"))
+		maker.do("echo >new", "")
+		maker.finish(125, "was moved")
+		rewriter.do("echo >old", "")
+		rewriter.finish(125, "was moved")
+		idler.finish(0, "")
+	}}
+	t.Run("on the host", func(t *testing.T) { playAll(t, test) })
+	t.Run("in a container", func(t *testing.T) { playInContainers(t, test) })
+}
