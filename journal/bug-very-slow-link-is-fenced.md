@@ -12,6 +12,7 @@
 In the second case the next writer now waits for 6 minutes, and nothing is lost.
 
 **What failed** Dropping the 30 minutes cured both cases, and was undone: S13 promises the next writer that bound.
+The first bound on the log went by its cost, in which each object counts 16 KiB. So 700 writes of ten bytes waited for a commit, which `TestARollbackVoidsMoreLeasesThanOneCommandTakes` showed.
 
 **What is left** One `write` must be committed whole (S5), so the bound lets it pass, as in the first case. A link can also get over six times slower after the writes were accepted, or while the mount is idle.
 The writer then gets EIO. Left to try: a holder could give the lease back with its log unsent, and take it again when the log gets that far. Its patches would need new bases, and its appends other offsets than their callers were told.

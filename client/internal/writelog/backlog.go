@@ -36,7 +36,8 @@ func (l *Log) DirtyBytes() int64 { return l.backlog.dirty }
 func (l *Log) HasRoom(inode Inode, author Handle, splits bool) bool {
 	// One write() may be larger than the whole backlog, and must not stop all others.
 	longest := l.longestSplitWrite()
-	full := l.backlog.dirty-longest.cost >= min(l.backlog.maxDirty, l.backlog.link.bytes)
+	dirty, carries := l.backlog.dirty-longest.cost, l.backlog.link.bytes
+	full := dirty >= l.backlog.maxDirty || dirty >= carries && payload(l.Changes())-longest.cost >= carries
 	if w := l.splitWrites[author]; w != nil {
 		// The rest of a split write must not wait for a commit, which may wait for it.
 		if w.queued = full && w.cost < longest.cost && w.next-w.start >= longWrite && !l.open.cutWanted; w.queued {

@@ -1,6 +1,9 @@
 package writelog
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 const (
 	// sendTime leaves a link room to get six times slower, since a shard waits for 30 minutes.
@@ -30,4 +33,12 @@ func (k *link) staged(j *Job) {
 	case carried >= telling:
 		k.bytes = max(bytes, k.bytes)
 	}
+}
+
+// payload is about what the link must carry for some changes. It is never more than their cost.
+func payload(changes iter.Seq[*Change]) (bytes int64) {
+	for ch := range changes {
+		bytes += ch.Payload()
+	}
+	return bytes
 }

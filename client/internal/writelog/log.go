@@ -161,7 +161,8 @@ func (l *Log) CutIfLong() {
 }
 
 func (l *Log) isCutDue() bool {
-	return l.open.long() || l.open.cost >= min(l.backlog.maxDirty/2, l.backlog.link.bytes)
+	cost, carries := l.open.cost, l.backlog.link.bytes
+	return l.open.long() || cost >= l.backlog.maxDirty/2 || cost >= carries && payload(slices.Values(l.open.changes)) >= carries
 }
 
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
