@@ -161,6 +161,3 @@ func (v *View) Apply(d *Delta) {
 
 // NeedsBase reports whether any committed byte shows in the view.
 func (v *View) NeedsBase() bool { return !v.Dirty.Covers(v.From, min(v.To, v.Keep)) }
-
-// Payload is the Cost without that of the objects themselves, which take no time on a link.
-func (d *Delta) Payload() int64 { return d.Cost - int64(len(d.Patches))*objectCost }

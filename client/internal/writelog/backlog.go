@@ -5,9 +5,8 @@ import "time"
 // backlog measures what has been accepted and is not yet committed.
 type backlog struct {
 	// dirty is the sum of the costs of all changes in the log. Once it has reached
-	// maxDirty or link.bytes, apart from the longest split write, only the rest of a split write finds room.
+	// maxDirty, apart from the longest split write, only the rest of a split write finds room.
 	dirty, maxDirty int64
-	link            link
 	// unstaged is the sum of the bytes of the running jobs. Once it has reached window,
 	// only files without a running job find room.
 	unstaged int64
@@ -36,8 +35,7 @@ func (l *Log) DirtyBytes() int64 { return l.backlog.dirty }
 func (l *Log) HasRoom(inode Inode, author Handle, splits bool) bool {
 	// One write() may be larger than the whole backlog, and must not stop all others.
 	longest := l.longestSplitWrite()
-	dirty, carries := l.backlog.dirty-longest.cost, l.backlog.link.bytes
-	full := dirty >= l.backlog.maxDirty || dirty >= carries && payload(l.Changes())-longest.cost >= carries
+	full := l.backlog.dirty-longest.cost >= l.backlog.maxDirty
 	if w := l.splitWrites[author]; w != nil {
 		// The rest of a split write must not wait for a commit, which may wait for it.
 		if w.queued = full && w.cost < longest.cost && w.next-w.start >= longWrite && !l.open.cutWanted; w.queued {

@@ -97,7 +97,7 @@ type Log struct {
 func New(host Host, maxDirty int64) *Log {
 	return &Log{
 		host: host, splitWrites: map[Handle]*splitWrite{}, cutCalls: map[Inode]*cutCall{}, abandoned: map[realm.Shard]uint64{},
-		backlog: backlog{maxDirty: maxDirty, link: link{bytes: unmeasuredLog}, window: window{bytes: initialWindow}},
+		backlog: backlog{maxDirty: maxDirty, window: window{bytes: initialWindow}},
 	}
 }
 
@@ -160,10 +160,7 @@ func (l *Log) CutIfLong() {
 	}
 }
 
-func (l *Log) isCutDue() bool {
-	cost, carries := l.open.cost, l.backlog.link.bytes
-	return l.open.long() || cost >= l.backlog.maxDirty/2 || cost >= carries && payload(slices.Values(l.open.changes)) >= carries
-}
+func (l *Log) isCutDue() bool { return l.open.long() || l.open.cost >= l.backlog.maxDirty/2 }
 
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
 func (l *Log) Cut() {

@@ -31,7 +31,6 @@ type Job struct {
 	floor   uint64
 	bytes   int64 // Its share of backlog.unstaged.
 	started time.Time
-	carried int64 // The link's, when it started.
 	cancel  func()
 	dropped bool // No commit will name its version.
 
@@ -142,7 +141,6 @@ func (l *Log) startJob(ch *Change, index uint64) {
 	patch.Sent, patch.Since = true, nil
 	ch.jobs[index] = j
 	ch.running++
-	j.carried = l.backlog.link.carried
 	l.backlog.unstaged += j.bytes
 	j.footprint = ch.footprint(index)
 	l.backlog.arriving += j.footprint
@@ -156,9 +154,6 @@ func (l *Log) Staged(j *Job, staged *stores.Staged) {
 	close(j.done)
 	l.backlog.window.distance = j.Distance
 	l.backlog.window.staged(j.bytes, l.backlog.unstaged, time.Since(j.started))
-	if staged != nil {
-		l.backlog.link.staged(j)
-	}
 	l.backlog.unstaged -= j.bytes
 	l.arrived(j)
 	l.host.Progressed()

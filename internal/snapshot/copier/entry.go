@@ -107,7 +107,7 @@ func (e *entry) lendsSameRights() bool {
 	ours, theirs := &e.source.stat, &e.old.stat
 	sameOwners := compareOwners(e.source, e.old) == same && compareGroups(e.source, e.old) == same
 	lent := ours.Mode & privileges
-	if uid := os.Geteuid(); uid != 0 && uid != int(ours.Uid) && !sameOwners {
+	if os.Geteuid() != 0 && !sameOwners {
 		lent = 0 // See keepAttributes.
 	}
 	return lent == theirs.Mode&privileges && (lent == 0 || sameOwners) && (sameOwners || !e.source.hasCapabilities())
