@@ -13,4 +13,4 @@ By reading, the same goes for an earlier rollback's copy that is not under the o
 
 **What is left** An original that was only renamed comes back itself, and has locks of its own. Two files on different shards cannot share a record.
 
-**Test** `TestARollbackKeepsTheLockOfAFileThatWasMadeAgain`. The reproducer in `internal/lab/e2e/reproducers/testdata` now renames the first file, and is expected to fail.
+**Test** `TestARollbackKeepsTheLockOfAFileThatWasMadeAgain`. The reproducer in `internal/lab/e2e/reproducers/testdata` now renames the first file, and is expected to fail. The one that removes it is in `fixed` there.

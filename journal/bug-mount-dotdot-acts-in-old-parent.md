@@ -1,6 +1,6 @@
 # After another mount has moved the working directory, ../ reads, writes and deletes in the old parent
 
-**State** Partly fixed.
+**State** Open.
 
 **Kind** Wrong answer. The wrong file can be deleted.
 
@@ -87,8 +87,9 @@ So the read went through all the same, and other programs' open files said "(del
 
 ## Reads above a removed directory
 
-A traced call that is let into such a directory now counts as a stray. If that same call next asks about the former parent, it gets ESTALE, and so does its second walk.
-That holds too if the directory was never moved, where ext4 would succeed. `find`, `du` and `rm` check where `..` has led them, so their kind of open still passes.
-A mount in a container [asks the host's procfs](asking-about-hidden-callers.md), and refuses changes and opens of files. Without any procfs, `fstat` sends the same request, and all pass.
+We then gave ESTALE to the same call's request about the former parent. An independent tester of the fix (a model) found that `stat ../n`, `ls -l ..` and `cd -P ..` failed after a plain removal too,
+where ext4 and the last release succeed. So that was undone as well. Only a shard that remembers a removed directory's last parent could tell the two apart.
 
-**Test** `TestNoReadActsInTheFormerParentOfARemovedDirectory`. `TestNoReadActsInTheFormerParentWithoutAnyProcfs` is expected to fail.
+A mount in a container [asks the host's procfs](asking-about-hidden-callers.md), and refuses a call that is a change or may be one. Without any procfs, `fstat` sends the same request, and all pass.
+
+**Test** `TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory` and `TestTheParentOfARemovedDirectoryCanBeRead`. `TestNoReadActsInTheFormerParentOfARemovedDirectory` is expected to fail.

@@ -10,8 +10,8 @@
 
 **Fix** No ACL is made up unless an old mask gave more than the present mode does. A mount in a container [asks the host's procfs](asking-about-hidden-callers.md) whether the call is `getxattr`.
 
-**What is left** A mount that sees no system call. The kernel sends one and the same request for `getxattr` and for a check, and a check has read the mode before it asks.
+**What is left** A mount that sees no system call, or cannot tell the caller from a stalled thread with the same ids. The kernel sends one and the same request for `getxattr` and for a check, and a check has read the mode before it asks.
 ENODATA would let a check that began before the removal take the old mask for the group's rights. A wait or a hand-over does not reach the mode that it has read, and an error would fail every check.
-So no answer seems right for both, and the made-up ACL is the one that grants nothing. A second reader has yet to check this.
+The made-up ACL grants nothing. A second reader (a model) found that this is no proof: ENODATA is safe for the file's owner, whose check never reads the ACL. That is left to try.
 
 **Test** `TestAnUnseenCallerReadsNoACLAfterItsRemoval`. `TestNoACLIsReadAfterItsRemovalWithoutAnyProcfs` is expected to fail.

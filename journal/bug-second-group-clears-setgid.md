@@ -11,7 +11,8 @@
 **Fix** For a setgid file of another group than the caller's first, the mount reads the others from procfs.
 A mount in a container [asks the host's](asking-about-hidden-callers.md).
 
-**What is left** A mount without any procfs gets the same request from a member and from a stranger, and must clear the bit for the stranger. It clears it for both, which is the safe side. A second reader has yet to check this.
+**What is left** A mount without any procfs gets the same request from a member and from a stranger, and must clear the bit for the stranger. It clears it for both, which is the safe side.
+A second reader (a model) found that this is no proof: whoever could open another's file of mode 2664 for writing, with no ACL, is a member or is capable. That is left to try.
 
 **Test** `TestAWriteByAMemberOfItsGroupLeavesAFileSetgid` and `TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid`. `TestAWriteByAMemberLeavesAFileSetgidWithoutAnyProcfs` is expected to fail.
 

@@ -19,6 +19,6 @@ Programs keep 1,000 descriptors of a directory of 3,000 frames, which they have 
 **Fix** Above 100,000 names, the mount writes its listings to a file in memory while it still serves, and hands over only the descriptor. Each comes back when it is next read (`internal/mount/shelf.go`).
 The longest `stat` of the reproducer took 0.11 s. Counting them against `maxStateBytes` would have refused such remounts.
 
-**Test** `TestLargeListingsAreHandedOverAheadAndKeepTheirPlaces`.
+**Test** `TestLargeListingsAreHandedOverAheadAndKeepTheirPlaces`. The reproducer, which judges the time, is in `internal/lab/e2e/reproducers/testdata/fixed`.
 
 **Cost** While such listings are open, the mount cannot go back to the last release's program.

@@ -180,7 +180,7 @@ func (r *request) stat(handle uint64) (client.Attr, error) {
 		return client.Attr{}, err
 	}
 	ctx := r.attrContext()
-	if r.hasClimbedAstray() {
+	if r.moves.hasClimbedAstray(r.caller.Pid, r.node) {
 		return client.Attr{}, errWalkAgain
 	} else if r.node.canMove() {
 		return r.statInPlace(ctx)
@@ -224,7 +224,7 @@ func withinMaxAge[T any](r *request, read func(client.Freshness) (T, error)) (T,
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if r.hasClimbedAstray() {
+	if r.moves.hasClimbedAstray(r.caller.Pid, r.node) {
 		return r.stale()
 	}
 	handle, _ := in.GetFh()

@@ -19,7 +19,6 @@ type stray struct {
 	dir, parent *node
 	climbed     bool // It has been refused at the parent, and its call starts again.
 	since       time.Time
-	call        *caller.SystemCall // If set, no other counts.
 }
 
 // climbs reports whether a thread must be taken to climb out of a directory.
@@ -44,31 +43,27 @@ func (r *request) mayClimbUnseen() bool {
 var errRemovedDir = errors.New("a change leads through a directory that another client has removed")
 
 // letIntoRemoved judges a caller in a directory that has no parent, given the error of its stat. Another client may have
-// moved it first, and nobody remembers where. So ".." might lead to the wrong file, and is refused. A change could succeed in no other way.
-func (r *request) letIntoRemoved(err error, hasClimbed bool) error {
+// moved it first, and nobody remembers where. A change could succeed only by way of "..", and might then hit the wrong file.
+func (r *request) letIntoRemoved(err error) error {
 	switch {
 	case len(r.coveredViewsHere()) > 0 && !r.systemCall().StatsDescriptor() && !r.checkPlace().Ok():
 		return errWalkAgain
 	case r.table.Parent(r.node) == nil: // This mount has removed it.
-		return nil
 	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.
 		return r.letInAstray()
-	case !caller.IsVisible(r.caller.Pid):
-		if leaves, _ := r.ask(briefly, func(t caller.Thread) bool { c := t.Call(); return c.ChangesByPath() || c.OpensFile() }); leaves {
-			return errRemovedDir
-		}
-		return nil
-	}
-	switch call := r.systemCall(); {
-	case call.ChangesByPath(), call.OpensPath():
+	case r.seemsToChangeByPath():
 		return errRemovedDir
-	case call == caller.Unknown, call.OpensDirectory(): // That is how find, du and rm climb, and they check where they arrive.
-	case hasClimbed:
-		return errWalkAgain
-	case !call.StatsDescriptor():
-		r.noteStray(&call)
 	}
 	return nil
+}
+
+// seemsToChangeByPath is also true if the host's procfs leaves that in doubt. Without any procfs it is false, since every call would be refused.
+func (r *request) seemsToChangeByPath() bool {
+	if caller.IsVisible(r.caller.Pid) || !r.host.ShowsAll() {
+		return r.systemCall().ChangesByPath()
+	}
+	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.Call().ChangesByPath() })
+	return changes || !known
 }
 
 // letInAstray lets the caller into a directory whose dentry is under a former parent.
@@ -77,20 +72,16 @@ func (r *request) letInAstray() error {
 	if r.caller.Pid == 0 || r.systemCall().OpensPath() {
 		return errWalkAgain
 	}
-	r.noteStray(nil)
-	return nil
-}
-
-func (r *request) noteStray(call *caller.SystemCall) {
 	m, parent := r.moves, r.table.Parent(r.node)
 	m.mu.Lock()
 	maps.DeleteFunc(m.strays, func(_ uint32, s stray) bool { return time.Since(s.since) > walkPatience })
 	m.lastStray = time.Now()
-	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray, call: call}
+	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray}
 	m.mu.Unlock()
 	if parent != nil && parent.ID == client.Root {
 		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
 	}
+	return nil
 }
 
 func (m *moves) hasStrays() bool {
@@ -100,19 +91,17 @@ func (m *moves) hasStrays() bool {
 }
 
 // hasClimbedAstray precedes each request that can be the first after a "..".
-func (r *request) hasClimbedAstray() bool {
-	m, thread := r.moves, r.caller.Pid
-	m.mu.Lock()
-	s := m.strays[thread]
-	if !s.climbed {
-		delete(m.strays, thread)
-	}
-	m.mu.Unlock()
-	if s.climbed || s.parent != r.node || time.Since(s.since) > walkPatience || s.call != nil && *s.call != r.systemCall() {
-		return false
-	}
+func (m *moves) hasClimbedAstray(thread uint32, to *node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	s := m.strays[thread]
+	if s.climbed {
+		return false
+	}
+	delete(m.strays, thread)
+	if s.parent != to || time.Since(s.since) > walkPatience {
+		return false
+	}
 	s.climbed = true
 	m.strays[thread] = s
 	return true

@@ -311,7 +311,7 @@ func (s saver) saveCalls() {
 	s.secondWalks.mu.Unlock()
 	s.moves.mu.Lock()
 	for thread, stray := range s.moves.strays {
-		if time.Since(stray.since) <= walkPatience && (stray.call == nil || stray.climbed) {
+		if time.Since(stray.since) <= walkPatience {
 			calls.Strays[thread] = strayState{numberOf(stray.dir), numberOf(stray.parent), stray.climbed}
 		}
 	}

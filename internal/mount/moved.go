@@ -105,7 +105,7 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 		}
 		switch {
 		case isGone(err) || err == nil && at == (client.Place{}):
-			return attr, cmp.Or(r.letIntoRemoved(err, climbs), err)
+			return attr, cmp.Or(r.letIntoRemoved(err), err)
 		case err != nil || r.table.IsIn(r.node, at.Dir):
 			return attr, err
 		case guides == 0:

@@ -130,18 +130,6 @@ func (c SystemCall) OpensPath() bool {
 	return isOpen && flags&unix.O_PATH != 0
 }
 
-// OpensFile reports whether the call is an open that does not ask for a directory.
-func (c SystemCall) OpensFile() bool {
-	flags, isOpen := c.openFlags()
-	return isOpen && flags&unix.O_DIRECTORY == 0
-}
-
-// OpensDirectory reports whether the call is an open that does.
-func (c SystemCall) OpensDirectory() bool {
-	flags, isOpen := c.openFlags()
-	return isOpen && flags&unix.O_DIRECTORY != 0
-}
-
 // StatsDescriptor reports whether the call is fstat, in any of its forms.
 func (c SystemCall) StatsDescriptor() bool {
 	return c.Number == unix.SYS_FSTAT || c.Number == unix.SYS_NEWFSTATAT && c.Offset&unix.AT_EMPTY_PATH != 0 ||

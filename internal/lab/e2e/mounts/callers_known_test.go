@@ -3,6 +3,7 @@
 package mounts
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,13 +18,20 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
 
-func TestNoReadActsInTheFormerParentWithoutAnyProcfs(t *testing.T) {
+func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
 	t.Parallel()
-	needRoot(t)
-	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
-		cluster, blind := startBlind(t)
-		testReadAboveRemoved(t, dirs{cluster.MountPath(0), blind})
-	})
+	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { playAll(t, scenario{"read", testReadAboveRemoved}) })
+}
+
+func testReadAboveRemoved(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
+	if notes, _ := os.ReadFile(from(shot, "/../notes")); string(notes) == "sq1" {
+		t.Error("the former parent's notes were read")
+	}
+	wantErrno(t, syscall.Stat(from(shot, "/notes"), new(syscall.Stat_t)), syscall.ENOENT)
+	check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
+	wantFile(t, d.b+"/sq1/notes", "sq1")
 }
 
 func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -397,22 +398,52 @@ func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
 	}
 }
 
-func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
+// The bystander has the caller's ids, and is stalled in another kind of call on another mount.
+func TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	needHostProc(t)
-	t.Run("on the host", func(t *testing.T) { playAll(t, scenario{"read", testReadAboveRemoved}) })
-	t.Run("in a container", func(t *testing.T) { playInContainers(t, scenario{"read", testReadAboveRemoved}) })
-}
-
-func testReadAboveRemoved(t *testing.T, d dirs) {
+	cluster := startInContainers(t)
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
 	shot := holdShot(t, d)
 	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
-	var notes []byte
-	if inLoneThread(func() { notes, _ = os.ReadFile(from(shot, "/../notes")) }); string(notes) == "sq1" {
-		t.Error("the former parent's notes were read")
+	inGroup := func(call func() error) (err error) {
+		inBriefThread(func() { _, err = unix.Setfsgid(2077), call() })
+		return err
 	}
-	wantErrno(t, syscall.Stat(from(shot, "/notes"), new(syscall.Stat_t)), syscall.ENOENT)
-	check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
+	remove := func() error { return syscall.Unlink(from(shot, "/../notes")) }
+	check(t, inGroup(func() error { return syscall.Stat(from(shot, "/.."), new(syscall.Stat_t)) }))
+	wantErrno(t, inGroup(remove), syscall.ENOENT)
+
+	other, thread := local.Node{Kind: local.Mount}, make(chan int, 1)
+	check(t, cluster.Pause(other))
+	var resumed atomic.Bool
+	defer func() { resumed.Store(true); check(t, cluster.Resume(other)); <-thread }()
+	go func() {
+		defer close(thread)
+		_ = inGroup(func() error {
+			for thread <- unix.Gettid(); !resumed.Load(); { // The pause may take a moment.
+				_ = syscall.Stat(d.a+"/sq1", new(syscall.Stat_t))
+			}
+			return nil
+		})
+	}()
+	wchan := fmt.Sprint("/proc/self/task/", <-thread, "/wchan")
+	labtest.Eventually(t, time.Minute, func() error {
+		if function, err := os.ReadFile(wchan); string(function) != "request_wait_answer" {
+			return errors.Join(fmt.Errorf("the bystander is in %q", function), err)
+		}
+		return nil
+	})
+	wantErrno(t, inGroup(remove), syscall.ENOENT)
 	wantFile(t, d.b+"/sq1/notes", "sq1")
+}
+
+func TestTheParentOfARemovedDirectoryCanBeRead(t *testing.T) {
+	t.Parallel()
+	playAll(t, scenario{"read", func(t *testing.T, d dirs) {
+		shot := holdShot(t, d)
+		check(t, os.RemoveAll(d.a+"/sq1/shot"))
+		wantFile(t, from(shot, "/../notes"), "sq1")
+	}})
 }
