@@ -189,7 +189,7 @@ func (r restorer) restoreCalls(saved callsState) {
 	r.secondTruncations.mustWait = maps.Clone(saved.SecondWalks)
 	for thread, s := range saved.Strays {
 		r.moves.lastStray = time.Now()
-		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray, nil}
+		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray}
 	}
 	r.proofs.byUser = map[uint32][]*proof{}
 	for _, p := range saved.Proofs {
