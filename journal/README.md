@@ -338,7 +338,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
-| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Fixed |
+| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Open |
 
 | Wrong answers | State |
 |---|---|
@@ -471,6 +471,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A confirmed rollback took back a directory's time that was set after its preview](bug-promise-confirmed-rollback-takes-unseen-times.md) | Fixed |
 | [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Open |
 | [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Open |
+| [Of two torn rollbacks, a recovery served the earlier](bug-fix2-recovery-serves-the-earlier-of-two-rollbacks.md) | Fixed |
+| [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Open |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |

@@ -1,6 +1,6 @@
 # A repeated rollback puts old copies where later saves were
 
-**State** Fixed.
+**State** Open.
 
 **Found by** An independent tester of the recovery's fixes (a model).
 
@@ -8,14 +8,12 @@
 
 **Cause** The mend moves the nameless copy to `/lost+found.ERA` before the repeat, which compares only its target, and so makes a second copy.
 
-**Fix** After the repeat, each copy that has lost its name takes the place of its twin (`internal/meta/timeline/mend/kept_copies.go`). What it had on the other crew comes out of that twin, at any depth. No new record is needed, since a copy's tag gives its original's.
+**Fix** None yet. We had the repeat search that directory for changed copies, and set the target aside if it found one. That took the shot's path away and still left the save where it was, and `TestARecoveryRepeatsAHalfDoneRollback` demands the path. So it was undone.
 
-We first had the repeat set the target aside if it found a changed copy. That took the shot's path away and still left the save where it was, so it was undone.
+A second attempt (042199c8 and 1d6ad0b6) matched copies by their tags, and had each kept one take the place of its twin after the repeat. It was undone too, since its tester found two worse bugs.
+A file that the rollback had moved, and not copied, stayed in the twin, so the shot was served without it. And a second recovery brought a twin back at a name that a user had deleted.
+Both look mendable: take every entry out of a twin, and list no twin as taken. That tester also found that `TestARecoveryRepeatsAHalfDoneRollback` demands this bug in its cases by name.
 
-The right disks would then have had the shot set aside, since the crews' parts are of different tries. That no longer ties them, as long as each name between them is there.
+**Test** `TestASaveInACopyThatHasLostItsNameKeepsItsPath` in `internal/lab/sim`, which is expected to fail.
 
-**Test** `TestASaveInACopyThatHasLostItsNameKeepsItsPath` and `TestSavesKeepTheirPathsAtEveryDepthOfARepeatedRollback` in `internal/lab/sim`, which failed without the fix.
-`TestARecoveryRepeatsAHalfDoneRollback` caught our first version setting aside the kept top of a rollback by name. It also demanded this bug, a later save in lost+found, and now demands that save at its path.
-
-**Cost** The recovery reads all names again for each level at which the crews alternate. A twin that is a directory stays in `/lost+found.ERA`, with `replaced` in its name.
-An inode from a release that drew no tags cannot be matched, so its copy stays in `/lost+found.ERA`.
+**Cost** None.

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -160,49 +160,38 @@ func TestALaterChangeToADirectoryThatARollbackHasBroughtBackIsKept(t *testing.T)
 }
 
 func TestASaveInACopyThatHasLostItsNameKeepsItsPath(t *testing.T) {
-	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-		dir := workOnACopy(ctx, c, must, true, func(fs *client.FS, dir string) error { return fs.WriteFile(ctx, dir+"/frame", []byte("painted")) })
-		_, err := c.awaitRecovery(ctx)
-		must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), dir+"/frame", "painted")))
+	known.Bug(t, "fix-repeat-covers-later-saves-with-old-copies", func(t *testing.T) {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			dir := workOnACopy(ctx, c, must, true, func(fs *client.FS, dir string) error { return fs.WriteFile(ctx, dir+"/frame", []byte("painted")) })
+			_, err := c.awaitRecovery(ctx)
+			must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), dir+"/frame", "painted")))
+		})
 	})
 }
 
-// The directories that the rollback brings back lie on both crews, within each other.
-func TestSavesKeepTheirPathsAtEveryDepthOfARepeatedRollback(t *testing.T) {
+func TestTheEarlierOfTwoTornRollbacksIsNotServed(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
 		must(err)
-		fs, lost := shot.render.FS(), int(realm.Ino(shot.dir.Ino).Shard())%2
-		isKept := func(dir string) bool {
-			node, err := fs.Resolve(ctx, dir)
+		fs := shot.render.FS()
+		var takes []client.Snapshot
+		for _, name := range []string{"one", "two"} {
+			must(fs.WriteFile(ctx, "/shot/take/frame", []byte(name)))
+			take, err := shot.render.CreateSnapshot(ctx, shot.dir, name, client.SnapshotOptions{})
 			must(err)
-			return int(realm.Ino(node.Ino).Shard())%2 != lost
+			takes = append(takes, take)
 		}
-		dirs := []string{"/shot/kept", "/shot/kept/lost", "/shot/kept/lost/kept", "/shot/lost", "/shot/lost/kept"}
-		for i, dir := range dirs {
-			pair := []string{fmt.Sprint("/a", i), fmt.Sprint("/b", i)}
-			must(errors.Join(fs.Mkdir(ctx, pair[0], 0o755), fs.Mkdir(ctx, pair[1], 0o755)))
-			pair = slices.DeleteFunc(pair, func(made string) bool { return isKept(made) != (path.Base(dir) == "kept") })
-			must(errors.Join(fs.Rename(ctx, pair[0], dir, 0), frames(ctx, fs, dir+"/f", 3)))
+		must(fs.RemoveAll(ctx, "/shot/take"))
+		old := c.backUp(int(realm.Ino(shot.dir.Ino).Shard()) % 2)
+		for _, shot.good = range slices.Backward(takes) {
+			must(shot.rollBack(ctx, client.RestoreOptions{}))
 		}
-		must(errors.Join(fs.Rename(ctx, "/shot/kept/f2", "/shot/moved", 0), fs.Link(ctx, "/shot/kept/f0", "/shot/linked")))
-		shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "deep", client.SnapshotOptions{})
-		for _, name := range []string{"kept", "lost", "moved", "linked"} {
-			must(errors.Join(err, fs.RemoveAll(ctx, "/shot/"+name)))
+		old.startAll()
+		_, err = c.awaitRecovery(ctx)
+		must(err)
+		viewer := c.Connect("viewer").FS()
+		if _, err := viewer.Resolve(ctx, "/shot"); !errors.Is(err, syscall.ENOENT) { // It may be set aside.
+			must(holds(ctx, viewer, "/shot/take/frame", "one"))
 		}
-		old := c.backUp(lost)
-		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), fs.WriteFile(ctx, "/shot/moved", []byte("painted"))))
-		for _, dir := range slices.DeleteFunc(dirs, func(dir string) bool { return !isKept(dir) }) {
-			must(errors.Join(fs.WriteFile(ctx, dir+"/f0", []byte("painted")), fs.Unlink(ctx, dir+"/f1")))
-		}
-		want, right := liveTree(ctx, fs, "/shot", must), c.backUp(lost)
-		for i, disks := range []*backup{old, old, right} {
-			disks.startAll()
-			_, err = c.awaitRecovery(ctx)
-			must(err)
-			t.Log("after recovery", i)
-			expectTree(ctx, c.Connect(fmt.Sprint("viewer", i)).FS(), "/shot", want, must)
-		}
-		must(errors.Join(c.acceptRecovery(ctx), Await(ctx, c.Tidy)))
 	})
 }

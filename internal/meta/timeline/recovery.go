@@ -438,9 +438,6 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	if err := l.addTraces(standings); err != nil {
 		return err
 	}
-	if found, err := l.keepCopies(job); found || err != nil {
-		return err
-	}
 	if found, err := l.repeatRollback(standings); found || err != nil {
 		return err
 	}

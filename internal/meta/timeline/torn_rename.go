@@ -25,13 +25,12 @@ import (
 // setHalfDoneAside reports whether it has found anything to rename.
 func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, err error) {
 	var mark []byte
-	var stopped []*pb.RestoreTrace
-	var repeated []*pb.Place
+	var stopped, repeated []*pb.RestoreTrace
 	l.group.View(func(state pebble.Reader) {
 		mark, stopped = fmt.Appendf(nil, "%s%d", realm.HalfDoneMark, l.machine.era()), stoppedTraces(state)
 		for _, trace := range stopped {
 			if isRepeated(state, trace) {
-				repeated = append(repeated, trace.Target)
+				repeated = append(repeated, trace)
 			}
 		}
 	})
@@ -65,12 +64,18 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 }
 
 // halfDonePlace returns the name of what a restore has left half done, or nil. The root's is empty.
-// It is asked once every torn rollback has been tried, and is given the targets of the repeats.
-func halfDonePlace(state pebble.Reader, repeated []*pb.Place, trace *pb.RestoreTrace, standings []*pb.ShardStanding) *pb.Place {
-	isMadeWhole := func(place *pb.Place) bool {
-		return slices.ContainsFunc(repeated, func(other *pb.Place) bool { return covers(state, other, place) })
-	}
+// It is asked once every torn rollback has been tried, and is given those that were repeated.
+// An earlier one makes no later one whole, unless that only went back to a recovery's own snapshot.
+func halfDonePlace(state pebble.Reader, repeated []*pb.RestoreTrace, trace *pb.RestoreTrace, standings []*pb.ShardStanding) *pb.Place {
 	job := switched(cmp.Or(trace.DepartedFrom, trace.Number), standings)
+	isMadeWhole := func(place *pb.Place) bool {
+		return slices.ContainsFunc(repeated, func(other *pb.RestoreTrace) bool {
+			theirs := switched(other.Number, standings)
+			isEarlier := job != nil && theirs != nil && firstOf(theirs) < firstOf(job) &&
+				(theirs.Repeat == nil || theirs.Undo.Sequence != job.Snapshot.Sequence)
+			return !isEarlier && covers(state, other.Target, place)
+		})
+	}
 	switch {
 	case trace.DepartedFrom != 0:
 		if isMadeWhole(trace.Target) || !departedHalfDone(trace, job, standings) {
@@ -87,7 +92,7 @@ func halfDonePlace(state pebble.Reader, repeated []*pb.Place, trace *pb.RestoreT
 	switch {
 	case job.Undo == nil:
 		return top
-	case top != nil && !bytes.HasPrefix(top.Name, []byte(mend.FoundPrefix)) && !isMadeWhole(top) && !isMadeWhole(&pb.Place{Dir: job.Top}):
+	case top != nil && !bytes.HasPrefix(top.Name, []byte(mend.FoundPrefix)) && !isMadeWhole(&pb.Place{Dir: job.Top}):
 		return top // What a rollback by name has made may have been moved since, out of the reach of a repeat.
 	case isRepeated(state, trace) || !trace.CutShort && (!trace.Tried || isMadeWhole(job.Target)):
 		return nil

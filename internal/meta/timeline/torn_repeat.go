@@ -56,34 +56,6 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 	return false, nil
 }
 
-// keepCopies gives names back to the copies that a repeat has made twins of, and reports whether there were any.
-func (l *leader) keepCopies(job *mend.Job) (found bool, _ error) {
-	var repeats []*pb.Restore
-	l.group.View(func(state pebble.Reader) {
-		job.Timeline.Position = l.machine.totals.Position
-		for _, trace := range job.Standings[0].Traces { // Every shard has heard of this era's.
-			if repeat := kv.Decode[pb.Restore](trace.Job); repeat.Repeat != nil && repeat.Undo.Sequence > l.machine.era() {
-				if original := stoppedTrace(state, repeat.Undo.RescueOf); original != nil && isRepeated(state, original) {
-					repeats = append(repeats, repeat)
-				}
-			}
-		}
-	})
-	for _, repeat := range repeats {
-		steps, err := job.KeepCopies(l.ctx, repeat)
-		for _, mends := range steps {
-			step := &pb.RecoveryStep_SetAside{Mends: mends}
-			if _, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_SetAside_{SetAside: step}}); err != nil {
-				return false, err
-			}
-		}
-		if len(steps) > 0 || err != nil {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // firstOf returns the number of the restore that somebody asked for. A repeat of an earlier release knows only the one before it.
 func firstOf(job *pb.Restore) uint64 {
 	return cmp.Or(job.Repeat.GetFirst(), job.Undo.GetRescueOf(), job.Number)
@@ -100,11 +72,6 @@ func describeRepeat(job *pb.Restore, shards []uint32, standings []*pb.ShardStand
 		switch had := latestWhole(standing, repeat.First); {
 		case had != nil:
 			repeat.Parts = append(repeat.Parts, &pb.Repeat_Part{Shard: shard, Restore: had.Number, Began: had.Began})
-			for _, part := range slices.Concat(job.Repeat.GetEarlierParts(), job.Repeat.GetParts()) {
-				if part.Shard == shard && part.Restore < had.Number {
-					repeat.EarlierParts = append(repeat.EarlierParts, part)
-				}
-			}
 		case !slices.Contains(shards, shard):
 			repeat.Parts = append(repeat.Parts, &pb.Repeat_Part{Shard: shard, Restore: job.Number, Began: job.Time})
 		case traceAt(standing, job.Number) == nil:

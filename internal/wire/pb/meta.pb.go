@@ -4580,7 +4580,7 @@ func (x *SurveyRequest) GetSnapshot() uint64 {
 type SurveyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // Without `was`.
-	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names, parents and tags only.
+	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names and parents only.
 	Tree          []*Decision_Move       `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Resume        []byte                 `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
