@@ -1185,3 +1185,19 @@ A wait for a lock still has no limit, since no order among its waiters is promis
 
 The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).
 It still passes remains in which every file gives an error: only the directed tests demand that a kept part can be read.
+
+## Locks, pinned tasks and hidden callers
+
+An independent tester of these fixes (a model) asked for the restored reproducers, and found what `inLoneThread` hid. Nobody else has checked the last row.
+
+| Test | Change |
+|---|---|
+| `testLateClose`, `testTransferGivenUp` | They write by `Receiver.Entrance`, which on a host is the same path. `TestOthersAtADestination` now also runs in a container. |
+| The reproducers of the mirror in a container and of the background child | That run, and `TestAResetLetsNoOrphanGoOnWithoutItsLock`, replace them. |
+| `TestAnUnnamedFileThatHasLostWritesGetsNoName` | It also demands EIO. |
+| `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock` | It is no longer marked, and also demands a refusal without any procfs. `TestAResetFreesAMountWithoutAnyProcfs` is marked. |
+| `TestAnUnseenRootNeedsItsCapabilityToo`, `TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid` | They are no longer marked. The second has a marked twin without any procfs. |
+| `TestAnUnseenCallerReadsNoACLAfterItsRemoval` | It is no longer marked, sets the mode, and has a marked twin without any procfs. `inLoneThread` keeps stalled threads with its ids away, so no test shows that open case. |
+| The reproducers of a task's directory lock, a remote rename and a remade lock file | Each now shows the case that is left, and stays marked. The first two have new tests of the fixed case, and the third's first form is in `testdata/fixed`. |
+| The reproducer of open listings | It is in `testdata/fixed`, since the new test sets no limit on the time. |
+| A read above a removed directory in a container | It went with the fix that was undone. `TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory` tries a change there, beside a stalled thread. |
