@@ -1163,6 +1163,25 @@ No second reader has seen the removal of tests whose fixes were undone, or the m
 Fifteen tests and nine planted bugs went with `--kernel-cache`, and five tests have successors under other names. Two were lost by mistake.
 `TestAProgramIsReadPastTheKernelsPages` is back as it was, and the cases of `TestAPassThatARollbackRemovedIsNotMissedLater` are in the verdict's property test.
 
+## Tests that the fixes to snapshots and leases changed
+
+No second reader has checked these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestTopFindsTheBusiestOfACrowd` | Expects 40 calls a second of the namer, and not 20, still within a third. | Each change now [checks its path](bug-hidden-hypervisor-gets-leases.md) with a shard. |
+| `TestANewMountJoinsNoLeftoverThatAloneAnswers` | Unmarked. It calls `DiscoverWorking`, cuts the right metas off instead of stopping them, and demands that they are joined afterwards. | Mounts call that. Commands must still take a minority's word. |
+| `TestASnapshotHasNoResultWithoutTheFrameThatWasConfirmedBeforeIt` | Unmarked. | Its cut now keeps the snapshot from being taken at all, so new tests beside it cover a shard that is only late. |
+| The script `meta-snapshot-waits-for-a-shard-it-has-left` | Replaced by `leaving_test.go`. | It said "right". |
+| Planted: `p1-snapshot-takes-effect-late`, `pin-does-not-wait-for-shards` | They also make shards ignore alerts. | An alert would otherwise keep the later write out. |
+| Planted: `pin-for-each-node`, `pin-is-shared-across-eras`, `pin-asks-one-shard`, `r16-snapshot-holds-half`, `walk-never-ends` | The same bugs, in today's code. | They no longer applied. |
+
+The four planted bugs of pins were run again, and caught. The three that need `torture` were not run.
+
+One run of `torture --tasks --rounds leaders,wake --duration 50s` (seed 1), on four cores of a crowded machine, failed: the reading of a snapshot's tree waited 6.2 s.
+To find the cause, it was run once more with each of three builds. The one without the check of paths failed twice in that way. The one with it passed, as did the last release.
+Their slowest readings took 11.0, 9.2 and 7.6 s, faults included. The cause has not been found.
+
 ## A stricter judge
 
 An independent reviewer (a model) made up five records that broke a promise and passed. Each is now a story in `judge_test.go`, which the old judge passes.
