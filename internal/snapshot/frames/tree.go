@@ -31,6 +31,8 @@ type Tree interface {
 	// directory those are all that hold it. For another, which has that inode and that parent, they lack
 	// the ancestors' snapshots in which it had the same parent. Some may be Withheld.
 	Earlier(dir string, ino, parent uint64) ([]Snapshot, error)
+	// Forerunners returns those of the top directory in older snapshots, as trees that start at them. See client.Forerunner.
+	Forerunners() ([]Snapshot, error)
 }
 
 // ErrMoved, from Tree.Earlier, means that the snapshots that come with it cannot be read, since the directory has left its path.
@@ -72,7 +74,7 @@ func PageOf(listed client.Page) Page {
 		if entry.Attr == nil { // It has been removed meanwhile, and counts as empty.
 			entry.Attr = &client.Attr{Node: entry.Node, Mode: entry.Type}
 		}
-		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr), entry.Attr.Removals()})
+		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr), entry.Attr.Removals(), entry.Attr.Amendments()})
 	}
 	return page
 }
@@ -81,7 +83,8 @@ func PageOf(listed client.Page) Page {
 type Entry struct {
 	Name string
 	Stat
-	Removals client.Removals
+	Removals   client.Removals
+	Amendments client.Amendments
 }
 
 // Stat has the fields of client.Attr that a survey uses.
