@@ -1,6 +1,6 @@
 # A virtual machine that hid its hypervisor got read leases
 
-**State** Partly fixed: a mount that was given `--read-leases` by mistake still reads by old names.
+**State** Partly fixed: a mount that was given `--read-leases` by mistake still follows old names, to read and for some changes.
 
 **Found by** The developers listed it as a limit. An independent reviewer (a model) judged that it has a fix.
 
@@ -23,6 +23,7 @@ Sending the leases with the commit would save the round trip, but was not built.
 With the option, a change now takes the round trips that it takes without. A mount that cannot trace its callers gains nothing from the option for paths. One that can reads procfs once for each step.
 
 **What is left** For 0.5 s such a mount reads by old names, and a descriptor that it opens for reading then is of the old file or directory. `TestAClientWhoseClocksHaveStoppedReadsNothingOld` shows it, and is marked.
+[Some changes follow old names too](bug-fix2-rm-follows-an-old-name.md). That can be fixed, and the argument below is only about reads.
 
 **Why no fix seems to exist** A read under a lease sends nothing: that is what the option asks for. A machine that was paused with its clocks has, until a message arrives, the same state as one that was not, so it gives the same answer.
 That answer is right only if the change has waited for the machine, however long it is away, which S12 forbids.
