@@ -55,3 +55,5 @@ since the kernel writes the pages back before it unlocks the file (`internal/mou
 `TestATruncationFollowsMappedWritesToItsOwnFile` has both. It used to demand that a snapshot had the store after an `ftruncate` that nothing had confirmed. It now demands that after a `truncate`, and that no size is ever seen without its store.
 
 `TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile` is marked. The case of kernels before 6.16 has no test, since it needs such a kernel.
+
+An independent tester (a model) checked 90 truncations, and found [one more way](bug-fix2-truncate-skips-stores-after-an-estale.md).

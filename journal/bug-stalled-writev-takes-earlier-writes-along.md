@@ -15,3 +15,5 @@
 **Test** `TestAStalledWritevTakesNoFinishedWriteAlong`, which used to be marked.
 
 **Cost** One more read of the caller for each look at a stalled `writev`.
+
+**Attack** An independent tester (a model) took 614 snapshots beside such calls, and none was torn.

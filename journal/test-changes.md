@@ -1185,3 +1185,13 @@ A wait for a lock still has no limit, since no order among its waiters is promis
 
 The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).
 It still passes remains in which every file gives an error: only the directed tests demand that a kept part can be read.
+
+## Tests of mapped pages
+
+| Test | Change |
+|---|---|
+| `TestATruncationFollowsMappedWritesToItsOwnFile` | It demanded a store in a snapshot after an `ftruncate`, which confirms nothing. It now has a `truncate`, and checks the order under load. A second reader (a model) agreed. |
+| `TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished` | Unmarked, with more cases. That reader found the first rewrite looser. It now checks the verdict for 30 s again, and reaps at once from Linux 6.15 on. |
+| `TestWritesThatCopyFromEachOthersFilesGoOn` | Unmarked, with a ring of four too. Its twin on real mounts checked no bytes until that reader asked. |
+| Those of a stalled `writev`, an unseen append after a truncation, and an unseen write on a detached mount | Unmarked. What is left of the last two has new marked tests. |
+| The reproducers of the killed viewer and of the reader under a reservation | Both said "right", and now show what is left: a busy viewer, and a first program that lives. |

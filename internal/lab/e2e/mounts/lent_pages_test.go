@@ -204,9 +204,9 @@ func TestPagesFollowAnotherMountsChangesUnasked(t *testing.T) {
 const crossedCopier = `
 import mmap, os, sys
 memory, other = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0), os.open(sys.argv[2], os.O_WRONLY | int(sys.argv[3]))
-for _ in sys.stdin:
+for turn, _ in enumerate(sys.stdin):
     assert os.pwrite(other, memory, 0) == len(memory)
-    memory[-16:] = os.urandom(16)
+    memory[-16:] = bytes([turn]) * 16
     memory.flush()
     print(flush=True)
 `
@@ -223,8 +223,13 @@ func TestMountsCopyFromTheirMappingsIntoEachOthersFiles(t *testing.T) {
 }
 
 func testCrossedCopies(t *testing.T, d dirs, flags int) {
-	write(t, d.a+"/f", strings.Repeat("f", 4<<20))
-	write(t, d.b+"/g", strings.Repeat("g", 4<<20))
+	const size, stored = 4 << 20, 16
+	even, odd := make([]byte, size), make([]byte, size) // The lowest bit tells a byte's origin, and the others its place.
+	for i := range size {
+		even[i], odd[i] = byte(i%127*2), byte(i%127*2+1)
+	}
+	write(t, d.a+"/f", string(even))
+	write(t, d.b+"/g", string(odd))
 	var orders []io.Writer
 	var answers []io.Reader
 	for _, files := range [][2]string{{d.a + "/f", d.a + "/g"}, {d.b + "/g", d.b + "/f"}} {
@@ -236,7 +241,7 @@ func testCrossedCopies(t *testing.T, d dirs, flags int) {
 		defer func() { check(t, errors.Join(in.Close(), copier.Wait())) }()
 		orders, answers = append(orders, in), append(answers, out)
 	}
-	for range 4 {
+	for turn := range 4 {
 		within(t, 14*time.Second, "the copies", func() error { // After 15 s the writes would be cut.
 			_, err := fmt.Fprintln(io.MultiWriter(orders...))
 			for _, out := range answers {
@@ -245,6 +250,16 @@ func testCrossedCopies(t *testing.T, d dirs, flags int) {
 			}
 			return err
 		})
+		f, g, store := read(t, d.b+"/f"), read(t, d.a+"/g"), strings.Repeat(string(rune(turn)), stored)
+		// The earlier store can be covered by the other copy.
+		if len(f) != size || len(g) != size || !strings.HasSuffix(f, store) && !strings.HasSuffix(g, store) {
+			t.Fatalf("the files have %d and %d bytes, or neither has the last store", len(f), len(g))
+		}
+		for i := range size - stored {
+			if f[i]|1 != odd[i] || g[i]|1 != odd[i] || turn == 0 && f[i] == even[i] && g[i] == odd[i] {
+				t.Fatalf("at %d the files have %d and %d", i, f[i], g[i])
+			}
+		}
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 
 func TestATruncationFollowsMappedWritesToItsOwnFile(t *testing.T) {
 	needProcfs(t)
-	playAll(t, scenario{"by path", testTruncationByPath}, scenario{"after an ESTALE", testTruncationAfterESTALE}, scenario{"by descriptor", testTruncationsBesideCommits})
+	playAll(t, scenario{"by path", testTruncationByPath}, scenario{"after an ESTALE", testTruncationAfterESTALE},
+		scenario{"by descriptor", func(t *testing.T, d dirs) { testTruncationsBesideCommits(t, d, os.O_RDWR) }},
+		scenario{"under O_SYNC", func(t *testing.T, d dirs) { testTruncationsBesideCommits(t, d, os.O_RDWR|os.O_SYNC) }})
 }
 
 func testTruncationByPath(t *testing.T, d dirs) {
@@ -34,9 +36,9 @@ func storeAndTruncate(t *testing.T, d dirs) {
 }
 
 // Each size is stored in the file before it is set.
-func testTruncationsBesideCommits(t *testing.T, d dirs) {
+func testTruncationsBesideCommits(t *testing.T, d dirs, flags int) {
 	write(t, d.a+"/frame", "\x02\x00")
-	file, theirs := open(t, d.a+"/frame", os.O_RDWR), open(t, d.b+"/frame", os.O_RDONLY)
+	file, theirs := open(t, d.a+"/frame", flags), open(t, d.b+"/frame", os.O_RDONLY)
 	memory, found := mapShared(t, file, page), make([]byte, 1<<16)
 	dir := open(t, d.a, os.O_RDONLY)
 	beside(t, repeat(3*time.Second, func(i int) error {

@@ -3,19 +3,24 @@ package mounts
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
 	t.Parallel()
-	var scenarios []scenario
+	top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0)
+	var playing sync.WaitGroup
 	for steps, unfinished := range map[string]bool{
 		"close(); store(); die()":          true,
 		"store(); close(); die()":          true,
@@ -26,19 +31,21 @@ func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
 		"close(); worker(9)":               true,
 		"worker(9)":                        true,
 	} {
-		scenarios = append(scenarios, scenario{steps, func(t *testing.T, d dirs) { testEndOfMapper(t, d.a, steps, unfinished) }})
+		check(t, os.Mkdir(top+"/"+steps, 0o755))
+		playing.Go(func() { t.Run(steps, func(t *testing.T) { testEndOfMapper(t, top+"/"+steps, steps, unfinished) }) })
 	}
-	playAll(t, scenarios...)
+	playing.Wait()
 }
 
-// testEndOfMapper reaps the mapper late, since older kernels then forget how it has ended.
+// testEndOfMapper reaps the mapper late before Linux 6.15, which then forgets how it has ended.
 func testEndOfMapper(t *testing.T, shot, steps string, unfinished bool) {
 	labtest.NeedTool(t, "python3")
 	labtest.Shell(t, shot, `python3 -c "
-import ctypes, os, time
+import ctypes, os, re, time
 if child := os.fork():
-    os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
-    time.sleep(1)
+    if [*map(int, re.findall('[0-9]+', os.uname().release)[:2])] < [6, 15]:
+        os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
+        time.sleep(1)
     os._exit(os.WEXITSTATUS(os.wait()[1]))
 f, c = os.open('sim.1.abc', os.O_RDWR | os.O_CREAT), ctypes.CDLL(None)
 os.write(f, bytes(100))
@@ -49,6 +56,14 @@ worker = lambda signal: os.wait() if os.fork() else (store(), os.kill(os.getpid(
 msync, unmap = lambda: c.msync(pages, 100, 4), lambda: c.munmap(pages, 100)
 `+steps+`"`)
 	wantUnfinishedIn(t, shot, unfinished)
+	wanted, err := frames.ParseSet("1")
+	check(t, err)
+	for began := time.Now(); unfinished && time.Since(began) < 30*time.Second; time.Sleep(100 * time.Millisecond) { // Word of a close takes a moment.
+		report, err := control.Survey(shot, client.Snapshot{}, frames.Options{Range: wanted, Trust: frames.Patterns{"*.abc"}})
+		if check(t, err); report.Ready {
+			t.Fatal("half a cache is safe")
+		}
+	}
 }
 
 func wantUnfinishedIn(t *testing.T, shot string, unfinished bool) {
