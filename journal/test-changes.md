@@ -1224,3 +1224,12 @@ An independent tester of these fixes (a model) asked for the restored reproducer
 | The reproducers of a task's directory lock, a remote rename and a remade lock file | Each now shows the case that is left, and stays marked. The first two have new tests of the fixed case, and the third's first form is in `testdata/fixed`. |
 | The reproducer of open listings | It is in `testdata/fixed`, since the new test sets no limit on the time. |
 | A read above a removed directory in a container | It went with the fix that was undone. `TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory` tries a change there, beside a stalled thread. |
+## Tests of mapped pages
+
+| Test | Change |
+|---|---|
+| `TestATruncationFollowsMappedWritesToItsOwnFile` | It demanded a store in a snapshot after an `ftruncate`, which confirms nothing. It now has a `truncate`, and checks the order under load. A second reader (a model) agreed. |
+| `TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished` | Unmarked, with more cases. That reader found the first rewrite looser. It now checks the verdict for 30 s again, and reaps at once from Linux 6.15 on. |
+| `TestWritesThatCopyFromEachOthersFilesGoOn` | Unmarked, with a ring of four too. Its twin on real mounts checked no bytes until that reader asked. |
+| Those of a stalled `writev`, an unseen append after a truncation, and an unseen write on a detached mount | Unmarked. What is left of the last two has new marked tests. |
+| The reproducers of the killed viewer and of the reader under a reservation | Both said "right", and now show what is left: a busy viewer, and a first program that lives. |
