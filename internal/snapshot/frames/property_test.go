@@ -305,6 +305,12 @@ var changes = map[string]func(s *shot){
 		s.rollBack(shotDir, s.approved)
 		s.renderAgain(s.first, s.last)
 	},
+	"a pass that a rollback removes with its directory, and a new file": func(s *shot) {
+		s.render(shotDir+"/a/z.%d.exr", s.first, s.last)
+		s.snapshot(shotDir)
+		s.rollBack(shotDir, s.approved)
+		s.write(shotDir+"/later.log", narrow)
+	},
 	"an earlier start, and a whole second take after all were removed": func(s *shot) {
 		s.vacancies = map[string]inode{}
 		s.each(s.passes[0], s.first, s.last, s.remove)
