@@ -298,7 +298,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
 | [Whoever takes over a site cache can give its mounts false bytes](bug-site-cache-gives-false-bytes.md) | Fixed |
-| [A mount on a very slow link is fenced after 30 minutes](bug-very-slow-link-is-fenced.md) | Partly fixed |
+| [A mount on a very slow link is fenced after 30 minutes](bug-very-slow-link-is-fenced.md) | Open |
 | [A crew that misses the end of a recovery has the next one repeat a rollback again](bug-recovery-end-unheard-repeats-a-rollback.md) | Fixed |
 | [A server passed on a stranger's refusal as its own, and the mount dropped its accepted writes](bug-server-passes-on-a-strangers-refusal.md) | Fixed |
 | [A shard on old disks could make a wary store delete a last copy](bug-store-reassured-by-old-disks.md) | Fixed |
@@ -322,6 +322,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
+| [A truncation passed the mapped writes to its file, if its thread had once had ESTALE](bug-fix2-truncate-skips-stores-after-an-estale.md) | Fixed |
+| [In a container, a plain write failed after another mount had shortened the file](bug-fix2-rotated-log-fails-a-plain-write.md) | Fixed |
+| [A worker that was killed while it filled a mapped frame left it finished](bug-fix2-killed-worker-leaves-a-finished-frame.md) | Fixed |
+| [A pool that ended its idle workers left a finished frame unfinished](bug-fix2-pool-of-workers-spoils-a-finished-frame.md) | Fixed |
 | [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly |
 | [In an outage, a killed program stayed half a second for each file that it had written](bug-promise-killed-writer-waits-for-each-file.md) | Fixed |
 | [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
@@ -338,7 +342,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
-| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Fixed |
+| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Open |
 
 | Wrong answers | State |
 |---|---|
@@ -356,7 +360,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Fixed |
 | [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Fixed |
 | [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Fixed |
-| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Partly fixed |
+| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
 | [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Fixed |
 | [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Fixed |
 | [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Fixed |
@@ -471,6 +475,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A confirmed rollback took back a directory's time that was set after its preview](bug-promise-confirmed-rollback-takes-unseen-times.md) | Fixed |
 | [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Open |
 | [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Open |
+| [Of two torn rollbacks, a recovery served the earlier](bug-fix2-recovery-serves-the-earlier-of-two-rollbacks.md) | Fixed |
+| [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Open |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |
@@ -703,6 +709,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A snapshot that had waited for a shard had saves from after its date](bug-fix2-waiting-snapshot-is-misdated.md) | Fixed |
 | [After a pause of another crew, an undo snapshot blocked its parent's rollback](bug-fix2-moved-undo-blocks-a-rollback.md) | Fixed |
 | [An older pin kept a new one waiting for a shard that had left](bug-fix2-pin-waits-for-a-shard-that-left.md) | Fixed |
+| [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Open |
+| [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Open |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
 | [A moved shot's emptied pass is missed from its new parent](bug-user-moved-shot-hides-an-emptied-pass.md) | Fixed |
 | [A limited mount calls a shot safe whose past it cannot see](bug-user-limited-mount-gives-a-kinder-verdict.md) | Fixed |
@@ -785,6 +793,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Fixed |
 | [On a mount that waited for its servers, the second program to look up a name could not be killed](bug-second-lookup-cannot-be-killed.md) | Partly fixed |
+| [A task wrote into a moved live directory, and exited with 0](bug-task-writes-from-below-a-moved-directory.md) | Fixed |
 | [Remounts in a row kept a new owner from the kernel](bug-remounts-put-off-a-new-owner.md) | Fixed |
 | [After a fence, `linkat` of an `O_TMPFILE` gave ENOENT](bug-link-after-a-fence-says-missing.md) | Fixed |
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Fixed |

@@ -1163,6 +1163,25 @@ No second reader has seen the removal of tests whose fixes were undone, or the m
 Fifteen tests and nine planted bugs went with `--kernel-cache`, and five tests have successors under other names. Two were lost by mistake.
 `TestAProgramIsReadPastTheKernelsPages` is back as it was, and the cases of `TestAPassThatARollbackRemovedIsNotMissedLater` are in the verdict's property test.
 
+## Tests that the fixes to snapshots and leases changed
+
+No second reader has checked these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestTopFindsTheBusiestOfACrowd` | Expects 40 calls a second of the namer, and not 20, still within a third. | Each change now [checks its path](bug-hidden-hypervisor-gets-leases.md) with a shard. |
+| `TestANewMountJoinsNoLeftoverThatAloneAnswers` | Unmarked. It calls `DiscoverWorking`, cuts the right metas off instead of stopping them, and demands that they are joined afterwards. | Mounts call that. Commands must still take a minority's word. |
+| `TestASnapshotHasNoResultWithoutTheFrameThatWasConfirmedBeforeIt` | Unmarked. | Its cut now keeps the snapshot from being taken at all, so new tests beside it cover a shard that is only late. |
+| The script `meta-snapshot-waits-for-a-shard-it-has-left` | Replaced by `leaving_test.go`. | It said "right". |
+| Planted: `p1-snapshot-takes-effect-late`, `pin-does-not-wait-for-shards` | They also make shards ignore alerts. | An alert would otherwise keep the later write out. |
+| Planted: `pin-for-each-node`, `pin-is-shared-across-eras`, `pin-asks-one-shard`, `r16-snapshot-holds-half`, `walk-never-ends` | The same bugs, in today's code. | They no longer applied. |
+
+The four planted bugs of pins were run again, and caught. The three that need `torture` were not run.
+
+One run of `torture --tasks --rounds leaders,wake --duration 50s` (seed 1), on four cores of a crowded machine, failed: the reading of a snapshot's tree waited 6.2 s.
+To find the cause, it was run once more with each of three builds. The one without the check of paths failed twice in that way. The one with it passed, as did the last release.
+Their slowest readings took 11.0, 9.2 and 7.6 s, faults included. The cause has not been found.
+
 ## A stricter judge
 
 An independent reviewer (a model) made up five records that broke a promise and passed. Each is now a story in `judge_test.go`, which the old judge passes.
@@ -1185,3 +1204,23 @@ A wait for a lock still has no limit, since no order among its waiters is promis
 
 The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).
 It still passes remains in which every file gives an error: only the directed tests demand that a kept part can be read.
+
+## A store's test that fails by chance
+
+`TestRotIsFoundAndRepaired/by_the_scrub` counts two repairs in about 3 runs of 100 under the race detector, also at ced2b657, and in 1 of 400 on one thread, as CI runs it.
+The scrub and the repair then both fetch the version. Having the scrub look again at whether it is still damaged did not end that, and was not kept. The test is unchanged.
+## Locks, pinned tasks and hidden callers
+
+An independent tester of these fixes (a model) asked for the restored reproducers, and found what `inLoneThread` hid. Nobody else has checked the last row.
+
+| Test | Change |
+|---|---|
+| `testLateClose`, `testTransferGivenUp` | They write by `Receiver.Entrance`, which on a host is the same path. `TestOthersAtADestination` now also runs in a container. |
+| The reproducers of the mirror in a container and of the background child | That run, and `TestAResetLetsNoOrphanGoOnWithoutItsLock`, replace them. |
+| `TestAnUnnamedFileThatHasLostWritesGetsNoName` | It also demands EIO. |
+| `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock` | It is no longer marked, and also demands a refusal without any procfs. `TestAResetFreesAMountWithoutAnyProcfs` is marked. |
+| `TestAnUnseenRootNeedsItsCapabilityToo`, `TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid` | They are no longer marked. The second has a marked twin without any procfs. |
+| `TestAnUnseenCallerReadsNoACLAfterItsRemoval` | It is no longer marked, sets the mode, and has a marked twin without any procfs. `inLoneThread` keeps stalled threads with its ids away, so no test shows that open case. |
+| The reproducers of a task's directory lock, a remote rename and a remade lock file | Each now shows the case that is left, and stays marked. The first two have new tests of the fixed case, and the third's first form is in `testdata/fixed`. |
+| The reproducer of open listings | It is in `testdata/fixed`, since the new test sets no limit on the time. |
+| A read above a removed directory in a container | It went with the fix that was undone. `TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory` tries a change there, beside a stalled thread. |
