@@ -1224,3 +1224,12 @@ An independent tester of these fixes (a model) asked for the restored reproducer
 | The reproducers of a task's directory lock, a remote rename and a remade lock file | Each now shows the case that is left, and stays marked. The first two have new tests of the fixed case, and the third's first form is in `testdata/fixed`. |
 | The reproducer of open listings | It is in `testdata/fixed`, since the new test sets no limit on the time. |
 | A read above a removed directory in a container | It went with the fix that was undone. `TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory` tries a change there, beside a stalled thread. |
+
+## Patched frames and remade directories
+
+No second reader has checked these yet.
+
+| Marked script | Change |
+|---|---|
+| fix-stamped-headers-hide-half-a-take | Removed, since it is fixed. frame-history.sh has its case without a snapshot of the first take, and the property test with one and without. |
+| user-frames-overwritten-in-place-mix-nothing, fix-emptied-pass-is-forgotten | Each now shows the case that is left. frame-history.sh has the cases that they showed before. |
