@@ -89,7 +89,7 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 		size, what.to = what.from, math.MaxUint64
 	}
 	replaced := e.replace(what.from, what.to)
-	rewrites := e.mayRewrite && (replaced || !e.mayFill && e.exceedsAmendment(e.replaced))
+	rewrites := e.mayRewrite && replaced
 	e.mayRewrite = e.mayRewrite && !rewrites
 	renews := replaced || what.truncates && what.from <= was
 	renews = renews || first && (was == 0 || e.isFrame == nil || !e.isFrame(string(n.Record().Name)))

@@ -720,9 +720,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Open |
 | [The console cannot judge frames that each have a directory](bug-user-console-cannot-judge-frame-directories.md) | Fixed |
 | [A killed writer's file is finished if others write too](bug-fix-killed-writer-is-finished.md) | Fixed |
-| [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Partly fixed |
+| [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Open |
 | [A finished shot such as `1001/beauty.1001.exr` is never safe](bug-fix-numbered-frames-in-their-own-directories-are-refused.md) | Fixed |
-| [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Fixed |
+| [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Partly fixed |
 | [A first take is mixed if its frames are reopened and patched](bug-fix-patched-first-take-is-mixed.md) | Fixed |
 | [Frames that are saved twice are mixed, and a copy gets another verdict](bug-fix-order-of-predecessors-misjudges-takes.md) | Fixed |
 | [A killed writer's frame stays unfinished after a whole retry](bug-fix-retried-frame-stays-unfinished.md) | Fixed |

@@ -1,6 +1,6 @@
 # A pass is forgotten if the checked directory was removed and made again
 
-**State** Partly fixed.
+**State** Open.
 
 **Found by** An independent tester of the check (a model), whose finds were first mended in part. Its script was lost, so these are the ways that the developer (a model) found again, and may not be the same.
 
@@ -8,10 +8,9 @@
 
 **Cause** The top of a survey knew only the snapshots that hold its inode.
 
-**Fix** The client finds a directory's forerunners: those that an ancestor's snapshot has at its path, and that have been removed since. One that lives on elsewhere has taken its past along. The mount searches without the caller's rights, so only a snapshot that has a forerunner must be readable. If one has both directories, the survey compares with each.
-Our first attempt read the path in every snapshot of the ancestors, and [refused finished shots](bug-fix-new-shot-is-refused-for-another-directorys-past.md).
-One case is left, which an independent tester of the check's fixes (a model) found: the snapshot has the forerunner outside a limited mount's subtrees. Only the metas could tell that it has the path. By reading, the same goes for a volume whose top lies below the common ancestor.
+**Fix** None yet. A check from a directory above sees the loss. We made the survey try its top's path in every snapshot of its ancestors, and undid that, since it [refused finished shots](bug-fix-new-shot-is-refused-for-another-directorys-past.md).
+That fix also missed two cases with the same cause. One is a directory that has taken another's place, if the earlier snapshot has both. The other is a limited mount, if that snapshot has the shot outside its subtrees, which an independent tester of the check's fixes (a model) found.
+A fix must tell a removed directory from one that lives on elsewhere, and learn whether a snapshot has a path without the right to read it.
+A second attempt did both, in the mount, and was undone too. An independent tester (a model) showed that it refused a new directory after a rollback had removed the old one, or after that had been renamed and then deleted. It also missed a remade directory that was then moved.
 
-**Test** frame-history.sh in internal/lab/e2e/mounts, and `TestASpoiltShotIsNeverSafeWhereverTheCheckStarts`. For the rest, internal/lab/e2e/reproducers/testdata/fix-emptied-pass-is-forgotten/run, which is marked.
-
-**Cost** A check lists the snapshots of each ancestor, and looks up one name in the oldest and the newest. Where those differ it bisects. No speed was measured.
+**Test** internal/lab/e2e/reproducers/testdata/fix-emptied-pass-is-forgotten/run, which is marked.

@@ -8,6 +8,6 @@
 
 **Cause** A fix tried the checked directory's path in every snapshot of its ancestors.
 
-**Fix** It was undone, and [its bug](bug-fix-emptied-pass-is-forgotten.md) got another fix.
+**Fix** It was undone, so [its bug](bug-fix-emptied-pass-is-forgotten.md) is open again.
 
 **Test** frame-history.sh in internal/lab/e2e/mounts has the renamed shot.

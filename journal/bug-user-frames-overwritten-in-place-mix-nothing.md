@@ -8,11 +8,10 @@
 
 **Cause** Only a truncation to nothing, a rename or a removal counted as a rewrite.
 
-**Fix** From level 3 the client flags the change with which a handle has replaced over half of what another had closed, or over 64 KiB. The shard cannot tell, since it sees whole objects and no handles.
-Less than that is a patch. Patches that come after the last frame was written mix a sequence, until every frame has been amended.
-Two cases are left. Patches are not counted, since a task that patches its frame once more must stay safe, and it makes the calls of a take that changes a few bytes. And in a file that has had gaps, a write may only fill one, so there a handle must replace every byte.
-At first any replaced byte counted, which [refused first takes](bug-fix-patched-first-take-is-mixed.md).
+**Fix** From level 3 the client flags the change with which a handle has replaced every byte that another had closed. The shard cannot tell, since it sees whole objects and no handles.
+A take that skips the bytes that are the same still counts for nothing. At first any replaced byte counted, which [refused first takes](bug-fix-patched-first-take-is-mixed.md).
+We also counted over half a file or 64 KiB as a rewrite, and let smaller patches of some frames mix a sequence. That was undone: an independent tester (a model) showed that it refused a cut frame that was completed in place, and a whole take with changes on both sides of that size. It also missed patches if a snapshot had a cut frame. The inode's `patched_index` is left from it, and decides nothing.
 
 **Test** frame-history.sh in internal/lab/e2e/mounts. For the rest, internal/lab/e2e/reproducers/testdata/user-frames-overwritten-in-place-mix-nothing/run, which is marked.
 
-**Cost** By reading, a whole take is mixed if it rewrites some frames and only patches others. Those are the calls of [half a take and a stamp](bug-fix-stamped-headers-hide-half-a-take.md).
+**Cost** By reading, with no snapshot a whole take is mixed if it overwrites some frames wholly and others in part.

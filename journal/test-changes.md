@@ -1231,5 +1231,4 @@ No second reader has checked these yet.
 
 | Marked script | Change |
 |---|---|
-| fix-stamped-headers-hide-half-a-take | Removed, since it is fixed. frame-history.sh has its case without a snapshot of the first take, and the property test with one and without. |
-| user-frames-overwritten-in-place-mix-nothing, fix-emptied-pass-is-forgotten | Each now shows the case that is left. frame-history.sh has the cases that they showed before. |
+| fix-stamped-headers-hide-half-a-take | It now shows the case that is left. frame-history.sh and the property test have the fixed one. The tests of two undone fixes went with them. |

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"path"
 	"sync"
 	"syscall"
@@ -96,17 +95,6 @@ func (t snapshotTree) Earlier(dir string, ino, parent uint64) (earlier []frames.
 		}
 	}
 	return earlier, nil
-}
-
-func (t snapshotTree) Forerunners() (earlier []frames.Snapshot, _ error) {
-	all, err := t.snapshot.Forerunners(t.ctx, t.snapshot.dir, 0, math.MaxInt)
-	for _, f := range all {
-		then := t.snapshot
-		if then.Snapshot, then.dir = f.Snapshot, f.Above; then.Sequence < t.snapshot.Sequence {
-			earlier = append(earlier, frames.Snapshot{Tree: frames.Below(newSnapshotTree(t.ctx, then), f.Path), Snapshot: f.Snapshot})
-		}
-	}
-	return earlier, err
 }
 
 func (t snapshotTree) KeptRange() (string, error) {

@@ -195,16 +195,6 @@ func (r controlled) Past(parent, after uint64, limit int) ([]client.Snapshot, bo
 	return page, more, err
 }
 
-// Forerunners asks for no right to read the snapshots, since it tells only that they have the caller's own path.
-func (r controlled) Forerunners(after uint64, limit int) ([]client.Forerunner, error) {
-	if r.node.ID.Snapshot != 0 {
-		return nil, nil
-	} else if _, err := r.dir(fuse.X_OK); err != nil {
-		return nil, err
-	}
-	return r.client.Forerunners(r.ctx, r.node.ID, after, limit)
-}
-
 // FrameRule gives no other attributes than those of frames, since it asks for no right to read the ancestors.
 func (r controlled) FrameRule(attribute string, sequence uint64, kept bool) (declared []byte, err error) {
 	if attribute != frames.RangeAttribute && attribute != frames.IgnoreAttribute {

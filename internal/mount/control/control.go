@@ -69,7 +69,7 @@ const (
 func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
-		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListPast, opForerunners, opProbe, opGivenUp, opQuotas, opQuotasBelow,
+		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListPast, opProbe, opGivenUp, opQuotas, opQuotasBelow,
 		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether, opStopReceiving,
 	}, op)
 }
@@ -198,8 +198,6 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = dir.SetHoldOf(in.Holder, name, in.From, in.Operation == opHoldFor)
 	case opList, opListPast:
 		err = serveList(in, &out, dir)
-	case opForerunners:
-		err = serveForerunners(in, &out, dir)
 	case opCounters:
 		out.Counters = new(dir.Counters())
 	case opCluster:

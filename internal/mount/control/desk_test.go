@@ -164,5 +164,3 @@ func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall
 func (visitor) EndTask(uint64) (Verdict, error)                 { return Verdict{}, syscall.ENOSYS }
 
 func (visitor) Past(uint64, uint64, int) ([]client.Snapshot, bool, error) { return nil, false, nil }
-
-func (visitor) Forerunners(uint64, int) ([]client.Forerunner, error) { return nil, nil }

@@ -54,7 +54,6 @@ type Keeper interface {
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
 	Past(parent, after uint64, limit int) (page []client.Snapshot, more bool, err error)
-	Forerunners(after uint64, limit int) ([]client.Forerunner, error)
 	FrameRule(attribute string, sequence uint64, kept bool) ([]byte, error)
 	GivenUp(name string) (bool, error)
 	// Probe is client.File.Probe for a file in the directory.

@@ -11,7 +11,7 @@ import (
 )
 
 // A directory has two pasts: that of its path, which a check from further up sees, and that of its
-// inode, which a check that starts at it sees. A survey heeds both, so that it does not matter where it starts.
+// inode, which a check that starts at it sees. A survey heeds both, but for its top directory only the second.
 
 // errWithheld says why a snapshot that is client.Snapshot.Withheld leaves a directory unchecked.
 var errWithheld = errors.New("an earlier snapshot has it outside this credential's subtrees, so a second take or a lost pass may not show")
@@ -36,7 +36,7 @@ func (s *survey) findHolders(d *directory) error {
 		case snapshot.Withheld && s.isWithheldAbove(d.path, snapshot.Sequence): // That directory answers for it.
 		case snapshot.Withheld:
 			d.holders = append(d.holders, holder{snapshot, errWithheld})
-		case err == nil && (d.path == "." && s.snapshots[snapshot.Sequence].Tree == nil || snapshot.Dir == d.ino): // No other path of the survey leads to it there.
+		case err == nil && (d.path == "." || snapshot.Dir == d.ino): // No other path of the survey leads to it there.
 			s.graft(d, snapshot)
 		default:
 			d.holders = append(d.holders, holder{snapshot, err})
@@ -56,13 +56,6 @@ func (s *survey) isWithheldAbove(dir string, sequence uint64) bool {
 
 // tracePast gives every directory its history, and finds those that have gone. It takes the present ones, by depth.
 func (s *survey) tracePast(dirs []*directory) error {
-	forerunners, err := s.tree.Forerunners()
-	if err != nil {
-		return fmt.Errorf("the directories that had its path: %w", err)
-	}
-	for _, snapshot := range forerunners {
-		s.graft(s.dirs["."], snapshot)
-	}
 	for _, d := range dirs {
 		if err := s.findHolders(d); err != nil {
 			return err
@@ -208,26 +201,3 @@ func (g grafted) Attribute(dir, name string) (string, error) {
 	tree, dir := g.find(dir)
 	return tree.Attribute(dir, name)
 }
-
-// Below returns a part of an earlier snapshot, for Tree.Forerunners.
-func Below(tree Tree, top string) Tree { return subtree{tree, top} }
-
-// subtree has the same uses as grafted.
-type subtree struct {
-	Tree
-	top string
-}
-
-func (t subtree) List(dir, after string) (Page, error) {
-	return t.Tree.List(path.Join(t.top, dir), after)
-}
-
-func (t subtree) Read(p string, use func(File) error) error {
-	return t.Tree.Read(path.Join(t.top, p), use)
-}
-
-func (t subtree) Attribute(dir, name string) (string, error) {
-	return t.Tree.Attribute(path.Join(t.top, dir), name)
-}
-
-func (t subtree) KeptRange() (string, error) { return keptAt(t.Tree, t.top) }

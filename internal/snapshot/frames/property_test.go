@@ -206,21 +206,6 @@ var spoilings = map[string]func(s *shot){
 		s.subtree = shotDir
 		s.renderAgain(s.someFrames())
 	},
-	"a pass is lost when the shot gives way to a new one, or to one that the snapshot has too": func(s *shot) {
-		s.render(s.home(s.passes[0])+"/extra.%04d.exr", s.first, s.last)
-		steps := []func(){func() { s.snapshot("show") }, func() {
-			s.write("show/next/notes.txt", narrow)
-			for _, p := range s.passes {
-				s.render(strings.Replace(p, shotDir, "show/next", 1), s.first, s.last)
-			}
-		}}
-		for _, i := range s.Perm(len(steps)) {
-			steps[i]()
-		}
-		s.remove(shotDir)
-		s.rename("show/next", shotDir)
-		s.setRange()
-	},
 	"a pass is lost when another directory takes the place of its own": func(s *shot) {
 		s.render(shotDir+"/new/fog.%04d.exr", s.first, s.last)
 		s.render("other/new/rim.%04d.exr", s.first, s.last)
@@ -256,11 +241,6 @@ var spoilings = map[string]func(s *shot){
 		s.maybeNewPass()
 		s.renderAgain(s.someFrames())
 		s.each(s.passes[0], s.first, s.last, s.patch)
-	},
-	"half a second take that writes only a few bytes": func(s *shot) {
-		s.maybeNewPass()
-		first, last := s.someFrames()
-		s.each(s.passes[0], first, last, s.patch)
 	},
 	"a rollback to half a second take": func(s *shot) {
 		s.renderAgain(s.someFrames())

@@ -248,16 +248,3 @@ func (v view) Earlier(dir string, _, parent uint64) (all []Snapshot, _ error) {
 	}
 	return all, nil
 }
-
-func (v view) Forerunners() (all []Snapshot, _ error) {
-	live := map[uint64]bool{}
-	for _, n := range v.studio.names {
-		live[n.Ino] = true
-	}
-	for _, then := range v.snapshots {
-		if n := then.names[v.top]; n.isDir() && !live[n.Ino] && then.Sequence < v.Sequence && isUnder(v.top, then.dir) {
-			all = append(all, Snapshot{Tree: Below(view{v.studio, then, path.Dir(v.top)}, path.Base(v.top)), Snapshot: then.Snapshot})
-		}
-	}
-	return all, nil
-}

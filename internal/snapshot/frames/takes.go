@@ -115,7 +115,7 @@ func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges,
 
 // mixtureIn holds a take against every base, since a rollback can bring back the frames of any.
 func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges, error) {
-	known, mended := false, false
+	known := false
 	for _, base := range bases {
 		if !slices.ContainsFunc(t.frames, base.holds) {
 			continue
@@ -125,17 +125,12 @@ func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges
 			known = known || !slices.ContainsFunc(t.frames, base.lacks)
 		} else if whole, err := s.wasWhole(base); whole || err != nil {
 			return numbers(t.frames, base.lacks), err
-		} else {
-			mended = true
 		}
 	}
 	if known || !complete {
 		return Ranges{}, nil
 	}
-	if rewritten, err := s.mixtureByCounts(t, earlier); len(rewritten) > 0 || mended || err != nil {
-		return rewritten, err
-	}
-	return t.patchedLast(), nil
+	return s.mixtureByCounts(t, earlier)
 }
 
 func (s *survey) readEarlier(t take) error {

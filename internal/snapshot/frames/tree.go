@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,8 +32,6 @@ type Tree interface {
 	// directory those are all that hold it. For another, which has that inode and that parent, they lack
 	// the ancestors' snapshots in which it had the same parent. Some may be Withheld.
 	Earlier(dir string, ino, parent uint64) ([]Snapshot, error)
-	// Forerunners returns those of the top directory in older snapshots, as trees that start at them. See client.Forerunner.
-	Forerunners() ([]Snapshot, error)
 }
 
 // ErrMoved, from Tree.Earlier, means that the snapshots that come with it cannot be read, since the directory has left its path.
@@ -112,3 +111,6 @@ func (s Stat) sameContents(other Stat) bool {
 	}
 	return s.Mtime == other.Mtime && s.Size == other.Size && (s.Ino != other.Ino || s.Rewrites == other.Rewrites)
 }
+
+// WrittenAt is the mtime that a file had before it was amended.
+func (e Entry) WrittenAt() int64 { return cmp.Or(e.Amendments.WrittenMtime, e.Mtime) }

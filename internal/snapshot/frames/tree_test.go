@@ -129,5 +129,3 @@ func summary(tree Tree, options Options) string {
 	}
 	return strings.Join(slices.Concat([]string{string(report.Verdict)}, report.Faults(), report.Mixtures(), report.OtherOpen), " | ")
 }
-
-func (f fakeTree) Forerunners() ([]Snapshot, error) { return nil, nil }

@@ -3,7 +3,6 @@ package send
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -63,9 +62,7 @@ type history struct {
 func historiesFor(files []original, allNew bool) (changes []history) {
 	first := files[0]
 	if len(files) == 1 { // Its sequence may have a directory for each frame, and those are copied in any order.
-		if first.Amendments.PatchedIndex != 0 {
-			first.Amendments.PatchedIndex = math.MaxUint64
-		}
+		first.Amendments.PatchedIndex = 0
 		wanted, raised := first.wanted()
 		if wanted.Unordered = true; raised || historyOf(first.Entry) != (client.History{}) && first.copy.WrittenIndex != 0 {
 			return []history{{first.Name, wanted}}
@@ -82,10 +79,7 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 	entries := make([]frames.Entry, len(files))
 	for i, f := range files {
 		entries[i] = f.Entry
-		// An index means nothing in the copy's shard, so a patch comes before all writing there, or after all.
-		if files[i].Amendments.PatchedIndex = min(f.Amendments.PatchedIndex, 1); f.PatchedAfter(files[len(files)-1].Entry) {
-			files[i].Amendments.PatchedIndex = math.MaxUint64
-		}
+		files[i].Amendments.PatchedIndex = 0 // It means nothing in the copy's shard.
 	}
 	for i, count := range frames.TellingRemovals(entries) { // A copy could not tell which say nothing.
 		files[i].Removals.Count = count

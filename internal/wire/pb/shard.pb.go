@@ -2717,7 +2717,7 @@ type FileChange struct {
 	Drop    *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
 	GapEnd  uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
 	// These two need level 3.
-	Rewrites       bool `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place more than a header of what an earlier writer had closed.
+	Rewrites       bool `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
 	Amends         bool `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // So far, its handle has changed or added no more than a header's worth.
 	Patches        bool `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // It amends, and its handle has replaced bytes that had been written.
 	KeepsAbandoned bool `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.

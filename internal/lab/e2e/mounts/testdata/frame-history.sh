@@ -146,46 +146,15 @@ await retried-copy look --mixed
 verdict() { realmfs snapshot frames "$1" look >/dev/null 2>&1 && echo safe || echo refused; }
 [[ $(verdict retried) == "$(verdict retried-copy)" ]]
 
-# A patch is no new take, and hides none. To patch only some frames mixes them.
+# A patch is no new take, and hides none.
 stamp() { for n; do printf '\x89PNG' 1<>"beauty.$n.png"; done; }
-nearly() { for n; do dd if="$T/take/beauty.$n.png" of="beauty.$n.png" bs=8 skip=1 seek=1 conv=notrunc status=none; done; }
 afresh() { rm -r "$B/copy" && both "$1"; }
 mkdir "$A/stamped"
 cd "$A/stamped"
 realmfs snapshot range . 1-4
 render beauty 1 4
-stamp 2
-afresh mixed
-stamp 1 3 4
+stamp 1 2 3 4
 afresh safe
 render beauty 1 2
 stamp 1 2 3 4
 both mixed
-nearly 3 4
-judged . safe
-nearly 1 2
-afresh mixed
-
-# A directory with one pass less takes the place of the checked one, or of its parent. Snapshots before and after lack both.
-mkdir "$A/sq4"
-cd "$A/sq4"
-realmfs snapshot range . 1-2
-mkdir .snap/before{1..3}
-mkdir -p remade/render swapped other
-for pass in remade/render swapped other; do render $pass/beauty 1 2; done
-mkdir .snap/begun{1..14}
-for pass in remade/render swapped; do render $pass/depth 1 2; done
-await . whole
-rm -r remade swapped
-mkdir .snap/after{1..3}
-mv other swapped
-mkdir -p remade/render
-render remade/render/beauty 1 2
-for top in remade remade/render swapped; do
-  mkdir $top/.snap/lost
-  fails 'depth.#.png: has been emptied since snapshot "whole"' realmfs snapshot frames $top lost
-done
-for top in remade/render swapped; do
-  render $top/depth 1 2
-  judged $top safe
-done
