@@ -1233,3 +1233,11 @@ An independent tester of these fixes (a model) asked for the restored reproducer
 | `TestWritesThatCopyFromEachOthersFilesGoOn` | Unmarked, with a ring of four too. Its twin on real mounts checked no bytes until that reader asked. |
 | Those of a stalled `writev`, an unseen append after a truncation, and an unseen write on a detached mount | Unmarked. What is left of the last two has new marked tests. |
 | The reproducers of the killed viewer and of the reader under a reservation | Both said "right", and now show what is left: a busy viewer, and a first program that lives. |
+
+## Patched frames and remade directories
+
+No second reader has checked these yet.
+
+| Marked script | Change |
+|---|---|
+| fix-stamped-headers-hide-half-a-take | It now shows the case that is left. frame-history.sh and the property test have the fixed one. The tests of two undone fixes went with them. |

@@ -206,21 +206,6 @@ var spoilings = map[string]func(s *shot){
 		s.subtree = shotDir
 		s.renderAgain(s.someFrames())
 	},
-	"a pass is lost when the shot gives way to a new one, or to one that the snapshot has too": func(s *shot) {
-		s.render(s.home(s.passes[0])+"/extra.%04d.exr", s.first, s.last)
-		steps := []func(){func() { s.snapshot("show") }, func() {
-			s.write("show/next/notes.txt", narrow)
-			for _, p := range s.passes {
-				s.render(strings.Replace(p, shotDir, "show/next", 1), s.first, s.last)
-			}
-		}}
-		for _, i := range s.Perm(len(steps)) {
-			steps[i]()
-		}
-		s.remove(shotDir)
-		s.rename("show/next", shotDir)
-		s.setRange()
-	},
 	"a pass is lost when another directory takes the place of its own": func(s *shot) {
 		s.render(shotDir+"/new/fog.%04d.exr", s.first, s.last)
 		s.render("other/new/rim.%04d.exr", s.first, s.last)
@@ -256,11 +241,6 @@ var spoilings = map[string]func(s *shot){
 		s.maybeNewPass()
 		s.renderAgain(s.someFrames())
 		s.each(s.passes[0], s.first, s.last, s.patch)
-	},
-	"half a second take that writes only a few bytes": func(s *shot) {
-		s.maybeNewPass()
-		first, last := s.someFrames()
-		s.each(s.passes[0], first, last, s.patch)
 	},
 	"a rollback to half a second take": func(s *shot) {
 		s.renderAgain(s.someFrames())
@@ -304,6 +284,12 @@ var changes = map[string]func(s *shot){
 		s.snapshot(shotDir) // A check that starts further down knows the shot's directory only by its snapshots.
 		s.rollBack(shotDir, s.approved)
 		s.renderAgain(s.first, s.last)
+	},
+	"a pass that a rollback removes with its directory, and a new file": func(s *shot) {
+		s.render(shotDir+"/a/z.%d.exr", s.first, s.last)
+		s.snapshot(shotDir)
+		s.rollBack(shotDir, s.approved)
+		s.write(shotDir+"/later.log", narrow)
 	},
 	"an earlier start, and a whole second take after all were removed": func(s *shot) {
 		s.vacancies = map[string]inode{}
