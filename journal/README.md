@@ -326,17 +326,14 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [In a container, a plain write failed after another mount had shortened the file](bug-fix2-rotated-log-fails-a-plain-write.md) | Fixed |
 | [A worker that was killed while it filled a mapped frame left it finished](bug-fix2-killed-worker-leaves-a-finished-frame.md) | Fixed |
 | [A pool that ended its idle workers left a finished frame unfinished](bug-fix2-pool-of-workers-spoils-a-finished-frame.md) | Fixed |
-| [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly |
+| [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly fixed |
 | [In an outage, a killed program stayed half a second for each file that it had written](bug-promise-killed-writer-waits-for-each-file.md) | Fixed |
 | [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
 | [Two files that rollbacks had made from one shared their locks](bug-fix-two-restored-files-share-their-locks.md) | Fixed |
-| [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Open |
-| [After a reset, a background child of a lock's former holder changes the tree](bug-fix-background-child-passes-a-lost-lock.md) | Open |
-| [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md) | Partly |
 | [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md) | Partly fixed |
 | [After a reset, a background child of a lock's former holder changes the tree](bug-fix-background-child-passes-a-lost-lock.md) | Fixed |
-| [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md) | Open |
+| [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md) | Partly fixed |
 | [A remount let go of the lease over dirty mapped pages](bug-admin-remount-lets-go-of-dirty-mapped-pages.md) | Fixed |
 | [The upgrade's `remount` failed a mapping whose page another mount had written](bug-admin-upgrading-remount-fails-mapped-writes.md) | Fixed |
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
@@ -562,11 +559,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
 | [No mirror runs through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Fixed |
-| [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Open |
+| [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Partly fixed |
 | [A mirror with nothing to send leaves its destination reserved](bug-mirror-with-nothing-to-send-stays-reserved.md) | Fixed |
-| [No mirror runs through a mount in a container](bug-fix-mirror-refused-in-a-container.md) | Open |
-| [A read-only program hangs under a reservation, and no kill ends it](bug-fix-reservation-hangs-a-read-only-program.md) | Partly |
-| [A mirror with nothing to send leaves its destination reserved](bug-mirror-with-nothing-to-send-stays-reserved.md) | Open |
 | [A mirror stopped after it had taken back a transfer](bug-fix-mirror-stops-after-taking-back.md) | Fixed |
 | [`warm` refused a directory that it could not pin](bug-fix-warm-refuses-what-it-cannot-pin.md) | Fixed |
 | [A supervisor could push a deletion out of the audit](bug-supervisor-floods-the-audit.md) | Fixed |
@@ -728,7 +722,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed writer's frame stays unfinished after a whole retry](bug-fix-retried-frame-stays-unfinished.md) | Fixed |
 | [A new shot is refused for another directory's past](bug-fix-new-shot-is-refused-for-another-directorys-past.md) | Fixed |
 | [A mirror fails `--when-complete`, and a render node names another's snapshot](bug-fix-provisional-names.md) | Fixed |
-| [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Partly |
+| [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Partly fixed |
 | [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
 | [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
 | [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |
@@ -785,7 +779,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A supervisor's credential can release anybody's hold in its subtrees, and delete the snapshot](bug-supervisor-releases-any-hold.md) | Fixed |
 | [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Fixed |
 | [`warm` exited with 0 and left out files whose directory was renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Fixed |
-| [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Partly |
+| [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Partly fixed |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Partly fixed |

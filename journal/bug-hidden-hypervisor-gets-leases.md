@@ -29,3 +29,5 @@ With the option, a change now takes the round trips that it takes without. A mou
 That answer is right only if the change has waited for the machine, however long it is away, which S12 forbids.
 
 `TestTopFindsTheBusiestOfACrowd` now expects two calls for each new name, where it expected one. Its tolerance is the same third.
+
+**A second reader** (a model) accepts the proof only for reads that send nothing. A change through a descriptor that such a read has opened can be checked.

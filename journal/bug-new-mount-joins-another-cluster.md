@@ -42,3 +42,5 @@ Otherwise it asks all addresses again, within 10 s. Commands still take a minori
 **Why no fix seems to exist** Take two machines that have never mounted anything, and run the same command without TLS or `--cluster`. The operator of one means the cluster that now works at those addresses, and the other the one that is away.
 Both programs have the same arguments, files and answers, so they do the same, and the first must mount. Remembering a cluster for each mount point cannot help with a first mount.
 For later ones the same holds between an operator who has rebuilt her cluster and one who has not. `--cluster ID` and TLS each supply the missing fact.
+
+**A second reader** (a model) accepts the proof only for a first mount. A later one could remember the cluster's id, and refuse another until `--cluster` is given. The marked test should show that case.

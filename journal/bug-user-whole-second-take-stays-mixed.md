@@ -23,3 +23,6 @@ In each row the same nodes can write the same bytes at the same times. So any ru
 The proof does not cover a whole take that removes some frames and overwrites the rest.
 
 **Test** internal/lab/e2e/reproducers/testdata/user-whole-second-take-stays-mixed/run, which is marked.
+
+**A second reader** (a model) did not accept the proof. It shows that intent cannot be known, but not that V9 cannot be kept: the documents call both readings mixed.
+Nor would that refuse every first take of a renderer that saves twice, since `1 1 2 2 3 3 4 4` is another order of saves.

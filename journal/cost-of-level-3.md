@@ -40,5 +40,22 @@ The same was repeated at a18ff5aa, which also has the fixes of quotas and crews:
 
 There the saves are slower beyond the old runs' range. We have not found which fix costs that.
 
+It was repeated again at 0c42b54e, where snapshots are one point in time, and most changes with leases trust no clock:
+
+| | Mode | ced2b657 | 0c42b54e | Ratio of medians |
+|---|---|--:|--:|--:|
+| The main job's p99 | Leases | 37, 40, 53 | 53, 54, 58 | 1.35 |
+| | Default | 55, 60, 80 | 58, 68, 62 | 1.03 |
+| Its longest save | Leases | 62, 50, 77 | 77, 98, 94 | 1.52 |
+| | Default | 98, 76, 120 | 84, 108, 99 | 1.01 |
+| A first task | Leases | 581, 541, 588 | 685, 741, 624 | 1.18 |
+| | Default | 1,373, 1,403, 1,437 | 1,287, 1,484, 1,363 | 0.97 |
+| | Pinned | 137, 179, 175 | 189, 160, 143 | 0.91 |
+| A third task | Leases | 438, 422, 426 | 564, 656, 543 | 1.32 |
+| | Default | 1,139, 1,145, 1,302 | 1,174, 1,407, 1,418 | 1.23 |
+| | Pinned | 36, 49, 48 | 43, 37, 58 | 0.90 |
+
+Mounts with leases pay most. A warm pinned task makes 93 calls to servers for 39.
+
 The largest costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
 The fixes were not timed one by one. Each bug's file has its other costs.

@@ -1241,3 +1241,5 @@ No second reader has checked these yet.
 | Marked script | Change |
 |---|---|
 | fix-stamped-headers-hide-half-a-take | It now shows the case that is left. frame-history.sh and the property test have the fixed one. The tests of two undone fixes went with them. |
+
+A second reader (a model) found the changes of `TestTopFindsTheBusiestOfACrowd`, of the test of a leftover meta and of two planted bugs as strict as before, by reading. It would also keep the form that stops the other metas.
