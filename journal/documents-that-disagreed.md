@@ -27,5 +27,5 @@ Where the system still falls short of it, that is an open bug or a proved limit,
 | I2 I5 | `sync` leaves extra names, but sends removals. | It removes only what an earlier snapshot had sent. The help says so. |
 | V1 | Every frame must be whole, but a cut cache passed. | What no check vouches for is not safe. The help names OpenVDB. |
 | V9 | A mixed sequence is never safe, but some cannot be known. | Each kind is fixed, or an open bug. |
-| T10 | Lists show nothing that modes hide, but `du` and lists of snapshots do. | TODO |
+| T10 | Lists show nothing that modes hide, but `du` and lists of snapshots do. | No entry shows. Those names and sums are promised by S27, D1 and D2, though a sum [does tell how much a closed directory holds](weaknesses-and-promises.md#they-break-none). |
 | S20 A17 | No healthy mount was fenced, or three of 20,000. | Those were different runs. `docs/scale.md` gives both, and the README has the bug. |
