@@ -24,3 +24,5 @@ The first use of a directory after a recovery therefore needs the shards of its 
 
 **What is left** The library's `Node` is a plain number, the same for the holder and the operator. A file or a listing that was open before the recovery can also still be read.
 `TestAHolderOfWhatIsHalfDoneIsNotServed` shows the first, and is marked.
+
+The test failed once [open directories followed renames](bug-fix-remote-rename-drops-directory-lock.md), since a lookup of the new name then took the old node along. They now follow no such name.

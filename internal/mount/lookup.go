@@ -9,6 +9,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // maxOtherNames bounds how many of a file's hard links one lookup checks.
@@ -71,7 +72,8 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
-	if attr.IsDir() && !attr.Node.ReadOnly() { // Its locks are on the node. A rename must not find one node under both its names.
+	// A directory's locks are on its node. A rename must not find one node under both its names, and nobody follows what is set aside.
+	if attr.IsDir() && !attr.Node.ReadOnly() && !realm.IsHalfDone([]byte(at.Name), r.client.Era()) {
 		r.table.FollowRename(at, attr.Node, func(n *node) bool { return n.canMove() && !isOwnThread(r.caller.Pid) && !r.systemCall().MayRename() })
 	}
 	if attr.IsDir() || attr.Node.ReadOnly() {
