@@ -163,6 +163,9 @@ func (r *request) checkedContext() context.Context {
 	if r.caller.Pid == 0 {
 		r.walkers.hiddenMu.Lock()
 		defer r.walkers.hiddenMu.Unlock()
+		if r.client.TrustsClocks() && r.node.ID == client.Root { // Rule 1 does not hold there (see ownWalker).
+			r.walkers.hidden = r.client.BeginWalk(r.node.ID)
+		}
 		walk = new(r.walkers.hidden)
 	} else {
 		w := r.ownWalker()

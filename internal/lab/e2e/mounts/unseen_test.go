@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
@@ -138,4 +139,21 @@ func testRemovedACL(t *testing.T, dir string, mode os.FileMode) {
 	var err error
 	inLoneThread(func() { _, err = unix.Getxattr(path, acl.AccessName, make([]byte, page)) })
 	wantErrno(t, err, syscall.ENODATA)
+}
+
+// The kernel keeps the top's attributes on a mount with read leases, so a path there can begin with its lookup.
+func TestAnUnseenCallerFindsEachNewNameAtTheTop(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster, viewer := startInContainers(t), local.Node{Kind: local.Mount, Index: 1}
+	for i := range 15 {
+		name, found := fmt.Sprint("/", i), make(chan error, 1)
+		look := func() { _, err := os.Stat(cluster.MountPath(1) + name); found <- err }
+		look()
+		wantErrno(t, <-found, syscall.ENOENT)
+		check(t, errors.Join(cluster.Pause(viewer), os.Mkdir(cluster.MountPath(0)+name, 0o755)))
+		go look() // It races with the recall.
+		time.Sleep(10 * time.Millisecond)
+		check(t, errors.Join(cluster.Resume(viewer), <-found))
+	}
 }
