@@ -237,7 +237,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 			inode.Context = nil
 		}
 		if inode.Tag != 0 { // Two copies of one original must differ too.
-			inode.Tag ^= uint64(job.Time) << 1
+			inode.Tag = realm.CopyTag(inode.Tag, job.Time)
 		}
 		u.totals.Inodes++
 	}

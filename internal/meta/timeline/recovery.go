@@ -438,6 +438,12 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	if err := l.addTraces(standings); err != nil {
 		return err
 	}
+	if found, err := l.giveNamesBack(); found || err != nil {
+		return err
+	}
+	if found, err := l.keepCopies(job); found || err != nil {
+		return err
+	}
 	if found, err := l.repeatRollback(standings); found || err != nil {
 		return err
 	}

@@ -409,6 +409,7 @@ type Recovered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tried         []uint64               `protobuf:"varint,1,rep,packed,name=tried,proto3" json:"tried,omitempty"` // The rollbacks that the recovery has repeated, or has given up.
 	More          bool                   `protobuf:"varint,330,opt,name=more,proto3" json:"more,omitempty"`        // The next event has more of those, so the recovery is not over yet.
+	Shelved       []*RestoreTrace        `protobuf:"bytes,900,rep,name=shelved,proto3" json:"shelved,omitempty"`   // Numbers, with `cut_short` and the shelf that each has from now on, if any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *Recovered) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Recovered) GetShelved() []*RestoreTrace {
+	if x != nil {
+		return x.Shelved
+	}
+	return nil
 }
 
 // Restoring is news of a rollback or a clone.
@@ -4580,7 +4588,7 @@ func (x *SurveyRequest) GetSnapshot() uint64 {
 type SurveyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // Without `was`.
-	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names and parents only.
+	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names, parents and tags only.
 	Tree          []*Decision_Move       `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Resume        []byte                 `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
@@ -6327,6 +6335,7 @@ func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
 // SetAside renames the target of a rollback or a clone that stays half done.
 type RecoveryStep_SetAside struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shelve        bool                   `protobuf:"varint,900,opt,name=shelve,proto3" json:"shelve,omitempty"` // The shards keep the restore's trace.
 	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
 	From          *Place                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            []byte                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
@@ -6363,6 +6372,13 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{32, 2}
+}
+
+func (x *RecoveryStep_SetAside) GetShelve() bool {
+	if x != nil {
+		return x.Shelve
+	}
+	return false
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -6420,10 +6436,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Opened\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\x06R\n" +
-	"credential\"6\n" +
+	"credential\"h\n" +
 	"\tRecovered\x12\x14\n" +
 	"\x05tried\x18\x01 \x03(\x04R\x05tried\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xc7\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\x120\n" +
+	"\ashelved\x18\x84\a \x03(\v2\x15.realmfs.RestoreTraceR\ashelved\"\xc7\x01\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x124\n" +
@@ -6777,7 +6794,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xbf\a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xd8\a\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -6801,8 +6818,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1d\n" +
 	"\tpostponed\x18\xbe\x01 \x03(\x04R\tpostponedJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
 	"\aStopped\x12-\n" +
-	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x82\x01\n" +
-	"\bSetAside\x12\x18\n" +
+	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x9b\x01\n" +
+	"\bSetAside\x12\x17\n" +
+	"\x06shelve\x18\x84\a \x01(\bR\x06shelve\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\"\n" +
 	"\x04from\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12(\n" +
@@ -6983,8 +7001,8 @@ var file_meta_proto_goTypes = []any{
 	(*MapChange)(nil),                      // 72: realmfs.MapChange
 	(*Quota)(nil),                          // 73: realmfs.Quota
 	(*Backups)(nil),                        // 74: realmfs.Backups
-	(*Restore)(nil),                        // 75: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 76: realmfs.RestoreTrace
+	(*RestoreTrace)(nil),                   // 75: realmfs.RestoreTrace
+	(*Restore)(nil),                        // 76: realmfs.Restore
 	(*EditCounts)(nil),                     // 77: realmfs.EditCounts
 	(*Inode)(nil),                          // 78: realmfs.Inode
 	(*Changes)(nil),                        // 79: realmfs.Changes
@@ -7032,152 +7050,153 @@ var file_meta_proto_depIdxs = []int32{
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
 	71,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
 	74,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	75,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	45,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	76,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	77,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
-	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	45,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	78,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
-	46,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	47,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	48,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	79,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
-	49,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	80,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
-	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	81,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	50,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	82,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	82,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
-	34,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	82,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	50,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	50,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	45,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	71,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	51,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	72,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	73,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	81,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
-	81,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	83,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	54,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
-	84,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	85,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	86,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	87,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 49: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	88,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	52,  // 51: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	89,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	90,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	91,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	21,  // 55: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	92,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	93,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	94,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	33,  // 59: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	95,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	96,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	53,  // 62: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
-	20,  // 63: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	82,  // 64: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	97,  // 65: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	74,  // 66: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	98,  // 67: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 68: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	20,  // 69: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	55,  // 70: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	56,  // 71: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	76,  // 72: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	71,  // 73: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 74: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	71,  // 75: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	99,  // 76: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	99,  // 77: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 78: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	71,  // 79: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	71,  // 80: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 81: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	100, // 82: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	71,  // 83: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	83,  // 84: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 85: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	101, // 86: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 87: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	58,  // 88: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	60,  // 89: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	61,  // 90: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	102, // 91: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	82,  // 92: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	103, // 93: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	62,  // 94: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	104, // 95: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	104, // 96: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	105, // 97: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	63,  // 98: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	64,  // 99: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	106, // 100: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	50,  // 101: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	67,  // 102: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 103: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	107, // 104: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	70,  // 105: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	69,  // 106: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	68,  // 107: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	35,  // 108: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	108, // 109: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	75,  // 110: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	82,  // 111: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	82,  // 112: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	72,  // 113: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	73,  // 114: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	74,  // 115: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	109, // 116: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	71,  // 117: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	71,  // 118: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	36,  // 119: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	45,  // 120: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 121: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	71,  // 122: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	78,  // 123: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	81,  // 124: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	72,  // 125: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	76,  // 126: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	71,  // 127: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	81,  // 128: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 129: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	47,  // 130: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	78,  // 131: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	45,  // 132: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	71,  // 133: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	110, // 134: realmfs.Locks.locks:type_name -> realmfs.Lock
-	78,  // 135: realmfs.Remains.inode:type_name -> realmfs.Inode
-	83,  // 136: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	111, // 137: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 138: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	72,  // 139: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	57,  // 140: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	80,  // 141: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	59,  // 142: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	65,  // 143: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	66,  // 144: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	73,  // 145: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 146: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	72,  // 147: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	76,  // 148: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	99,  // 149: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	36,  // 150: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	151, // [151:151] is the sub-list for method output_type
-	151, // [151:151] is the sub-list for method input_type
-	151, // [151:151] is the sub-list for extension type_name
-	151, // [151:151] is the sub-list for extension extendee
-	0,   // [0:151] is the sub-list for field type_name
+	75,  // 10: realmfs.Recovered.shelved:type_name -> realmfs.RestoreTrace
+	76,  // 11: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	45,  // 12: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	75,  // 13: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	77,  // 14: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	5,   // 15: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	45,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	78,  // 17: realmfs.Decision.made:type_name -> realmfs.Inode
+	46,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	47,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	48,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	79,  // 21: realmfs.Part.changes:type_name -> realmfs.Changes
+	49,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	80,  // 23: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	5,   // 24: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 25: realmfs.Prepared.part:type_name -> realmfs.Part
+	81,  // 26: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 27: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	50,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	82,  // 29: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	82,  // 30: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 31: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 32: realmfs.Events.seed:type_name -> realmfs.Seed
+	34,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
+	82,  // 34: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	50,  // 35: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	50,  // 36: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	45,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	71,  // 38: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	51,  // 39: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	72,  // 40: realmfs.Seed.map:type_name -> realmfs.MapChange
+	73,  // 41: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	81,  // 42: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	81,  // 43: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	83,  // 44: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	54,  // 45: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	84,  // 46: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	85,  // 47: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	86,  // 48: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	87,  // 49: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 50: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	88,  // 51: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	52,  // 52: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	89,  // 53: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	90,  // 54: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	91,  // 55: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	21,  // 56: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	92,  // 57: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	93,  // 58: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	94,  // 59: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	33,  // 60: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	95,  // 61: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	96,  // 62: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	53,  // 63: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	20,  // 64: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	82,  // 65: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	97,  // 66: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	74,  // 67: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	98,  // 68: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 69: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	20,  // 70: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	55,  // 71: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	56,  // 72: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	75,  // 73: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	71,  // 74: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 75: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	71,  // 76: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	99,  // 77: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	99,  // 78: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 79: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	71,  // 80: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	71,  // 81: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 82: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	100, // 83: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	71,  // 84: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	83,  // 85: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 86: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	101, // 87: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 88: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	58,  // 89: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	60,  // 90: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	61,  // 91: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	102, // 92: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	82,  // 93: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	103, // 94: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	62,  // 95: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	104, // 96: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	104, // 97: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	105, // 98: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	63,  // 99: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	64,  // 100: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	106, // 101: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	50,  // 102: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	67,  // 103: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 104: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	107, // 105: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	70,  // 106: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	69,  // 107: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	68,  // 108: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	35,  // 109: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	108, // 110: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	76,  // 111: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	82,  // 112: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	82,  // 113: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	72,  // 114: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	73,  // 115: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	74,  // 116: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	109, // 117: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	71,  // 118: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	71,  // 119: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	36,  // 120: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	45,  // 121: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 122: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	71,  // 123: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	78,  // 124: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	81,  // 125: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	72,  // 126: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	75,  // 127: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	71,  // 128: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	81,  // 129: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 130: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	47,  // 131: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	78,  // 132: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	45,  // 133: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	71,  // 134: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	110, // 135: realmfs.Locks.locks:type_name -> realmfs.Lock
+	78,  // 136: realmfs.Remains.inode:type_name -> realmfs.Inode
+	83,  // 137: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	111, // 138: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 139: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	72,  // 140: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	57,  // 141: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	80,  // 142: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	59,  // 143: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	65,  // 144: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	66,  // 145: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	73,  // 146: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 147: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	72,  // 148: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	75,  // 149: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	99,  // 150: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	36,  // 151: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	152, // [152:152] is the sub-list for method output_type
+	152, // [152:152] is the sub-list for method input_type
+	152, // [152:152] is the sub-list for extension type_name
+	152, // [152:152] is the sub-list for extension extendee
+	0,   // [0:152] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -61,8 +61,19 @@ func (r *repeat) judge(ctx context.Context) error {
 		r.saved = r.saved || r.partOf(dir) != nil && !compare.SameAccess(was, now)
 	}
 	// Two repeats make different copies, so a name on a shard with one may have led to a shard that has the other.
-	err := r.Gone(ctx, func(e compare.Edge) error {
-		r.tied = r.tied || r.partOf(e.Dir).GetRestore() != r.partOf(e.Ino).GetRestore()
+	// That is no matter if both are whole, and the name is still there.
+	named := map[string]bool{}
+	err := r.Came(ctx, func(e compare.Edge) error {
+		if ofDir, ofInode := r.partOf(e.Dir), r.partOf(e.Ino); ofDir != nil && ofInode != nil && ofDir.Restore != ofInode.Restore {
+			named[e.Path] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = r.Gone(ctx, func(e compare.Edge) error {
+		r.tied = r.tied || r.partOf(e.Dir).GetRestore() != r.partOf(e.Ino).GetRestore() && !named[e.Path]
 		if e.IsDir() {
 			r.dirs[e.Path] = e
 		}

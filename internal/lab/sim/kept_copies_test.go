@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// The directories that the rollback brings back lie on both crews, within each other.
+func TestSavesKeepTheirPathsAtEveryDepthOfARepeatedRollback(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		fs, lost := shot.render.FS(), int(realm.Ino(shot.dir.Ino).Shard())%2
+		isKept := func(dir string) bool {
+			node, err := fs.Resolve(ctx, dir)
+			must(err)
+			return int(realm.Ino(node.Ino).Shard())%2 != lost
+		}
+		dirs := []string{"/shot/kept", "/shot/kept/lost", "/shot/kept/lost/kept", "/shot/lost", "/shot/lost/kept"}
+		for i, dir := range dirs {
+			pair := []string{fmt.Sprint("/a", i), fmt.Sprint("/b", i)}
+			must(errors.Join(fs.Mkdir(ctx, pair[0], 0o755), fs.Mkdir(ctx, pair[1], 0o755)))
+			pair = slices.DeleteFunc(pair, func(made string) bool { return isKept(made) != (path.Base(dir) == "kept") })
+			must(errors.Join(fs.Rename(ctx, pair[0], dir, 0), frames(ctx, fs, dir+"/f", 3)))
+		}
+		must(errors.Join(fs.Rename(ctx, "/shot/kept/f2", "/shot/moved", 0), fs.Link(ctx, "/shot/kept/f0", "/shot/linked")))
+		shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "deep", client.SnapshotOptions{})
+		for _, name := range []string{"kept", "lost", "moved", "linked"} {
+			must(errors.Join(err, fs.RemoveAll(ctx, "/shot/"+name)))
+		}
+		old := c.backUp(lost)
+		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), fs.WriteFile(ctx, "/shot/moved", []byte("painted"))))
+		for _, dir := range slices.DeleteFunc(dirs, func(dir string) bool { return !isKept(dir) }) {
+			must(errors.Join(fs.WriteFile(ctx, dir+"/f0", []byte("painted")), fs.Unlink(ctx, dir+"/f1")))
+		}
+		want, right := liveTree(ctx, fs, "/shot", must), c.backUp(lost)
+		for i, disks := range []*backup{old, old, right} {
+			disks.startAll()
+			_, err = c.awaitRecovery(ctx)
+			must(err)
+			t.Log("after recovery", i)
+			expectTree(ctx, c.Connect(fmt.Sprint("viewer", i)).FS(), "/shot", want, must)
+		}
+		must(errors.Join(c.acceptRecovery(ctx), Await(ctx, c.Tidy)))
+	})
+}
+
+func TestASecondRecoveryBringsNoTwinBack(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		dir := workOnACopy(ctx, c, must, true, func(fs *client.FS, dir string) error { return fs.WriteFile(ctx, dir+"/frame", []byte("painted")) })
+		_, err := c.awaitRecovery(ctx)
+		fs := c.Connect("painter").FS()
+		must(errors.Join(err, holds(ctx, fs, dir+"/frame", "painted"), fs.RemoveAll(ctx, dir)))
+		old := c.backUp(1)
+		must(errors.Join(fs.Mkdir(ctx, "/one", 0o755), fs.Mkdir(ctx, "/two", 0o755), old.restore(ctx)))
+		_, err = c.awaitRecovery(ctx)
+		must(err)
+		if _, err := c.Connect("viewer").FS().Resolve(ctx, dir); !errors.Is(err, syscall.ENOENT) {
+			t.Errorf("the deleted directory gives %v", err)
+		}
+	})
+}
+
+// shuffler makes random changes below /shot. Those that the tree does not allow are left out.
+type shuffler struct {
+	*rand.Rand
+	ctx  context.Context
+	fs   *client.FS
+	must func(error)
+}
+
+func (s shuffler) pick(dir bool) string {
+	tree := liveTree(s.ctx, s.fs, "/shot", s.must)
+	tree["/shot"], tree["/shot/frame"] = aDirectory, ""
+	maps.DeleteFunc(tree, func(_, text string) bool { return (text == aDirectory) != dir })
+	return slices.Sorted(maps.Keys(tree))[s.IntN(len(tree))]
+}
+
+func (s shuffler) change(kinds string, times int) {
+	for range times {
+		fresh, text := fmt.Sprint(s.pick(true), "/", s.IntN(1000)), fmt.Append(nil, s.IntN(1e6))
+		var err error
+		switch kinds[s.IntN(len(kinds))] {
+		case 'd':
+			err = errors.Join(s.fs.Mkdir(s.ctx, "/"+string(text), 0o755), s.fs.Rename(s.ctx, "/"+string(text), fresh, 0))
+		case 'f':
+			err = s.fs.WriteFile(s.ctx, fresh, text)
+		case 'w':
+			err = s.fs.WriteFile(s.ctx, s.pick(false), text)
+		case 'l':
+			err = s.fs.Link(s.ctx, s.pick(false), fresh)
+		case 'm':
+			err = s.fs.Rename(s.ctx, s.pick(s.IntN(2) == 0), fresh, 0)
+		case 'r':
+			if doomed := s.pick(s.IntN(3) > 0); doomed != "/shot" {
+				err = s.fs.RemoveAll(s.ctx, doomed)
+			}
+		}
+		if !slices.ContainsFunc([]error{syscall.EINVAL, syscall.ENOENT, syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR, syscall.ENOTEMPTY}, func(refusal error) bool { return errors.Is(err, refusal) }) {
+			s.must(err)
+		}
+	}
+}
+
+// A rollback copies, moves and links at random. Then every file of the crew that will stay is saved again.
+func TestARepeatedRollbackServesEveryNameAndEveryKeptSave(t *testing.T) {
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+				shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+				must(err)
+				fs, lost := shot.render.FS(), int(seed%2)
+				s := shuffler{rand.New(rand.NewPCG(seed, 0)), ctx, fs, must}
+				s.change("dddffflmm", 24)
+				shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "wide", client.SnapshotOptions{})
+				must(err)
+				s.change("mmmwlf", 6)
+				s.change("r", 8)
+				old := c.backUp(lost)
+				before := liveTree(ctx, fs, "/shot", must)
+				must(shot.rollBack(ctx, client.RestoreOptions{}))
+				tree := liveTree(ctx, fs, "/shot", must)
+				for _, file := range slices.Sorted(maps.Keys(tree)) {
+					node, err := fs.Resolve(ctx, file)
+					if must(err); !node.IsDir() && int(realm.Ino(node.Ino).Shard())%2 != lost && before[file] == "" {
+						must(fs.WriteFile(ctx, file, []byte("painted")))
+					}
+				}
+				want, right := liveTree(ctx, fs, "/shot", must), c.backUp(lost)
+				for i, disks := range []*backup{old, old, right} {
+					disks.startAll()
+					_, err = c.awaitRecovery(ctx)
+					must(err)
+					viewer := c.Connect(fmt.Sprint("viewer", i)).FS()
+					if _, err := viewer.Resolve(ctx, "/shot"); errors.Is(err, syscall.ENOENT) {
+						t.Log("ASIDE", i)
+						continue
+					}
+					t.Log("SERVED", i)
+					got := liveTree(ctx, viewer, "/shot", must)
+					if !maps.Equal(got, want) {
+						var d []string
+						for k, v := range got {
+							if want[k] != v {
+								d = append(d, k+" got "+v+" want "+want[k])
+							}
+						}
+						for k, v := range want {
+							if got[k] == "" {
+								d = append(d, k+" missing "+v)
+							}
+						}
+						slices.Sort(d)
+						must(fmt.Errorf("DIFF %d %s", i, strings.Join(d, "; ")))
+					}
+				}
+			})
+		})
+	}
+}
