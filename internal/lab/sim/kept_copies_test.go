@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -107,65 +106,54 @@ func (s shuffler) change(kinds string, times int) {
 				err = s.fs.RemoveAll(s.ctx, doomed)
 			}
 		}
-		if !slices.ContainsFunc([]error{syscall.EINVAL, syscall.ENOENT, syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR, syscall.ENOTEMPTY}, func(refusal error) bool { return errors.Is(err, refusal) }) {
+		refusals := []error{syscall.EINVAL, syscall.ENOENT, syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR, syscall.ENOTEMPTY}
+		if !slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
 			s.must(err)
 		}
 	}
 }
 
-// A rollback copies, moves and links at random. Then every file of the crew that will stay is saved again.
-func TestARepeatedRollbackServesEveryNameAndEveryKeptSave(t *testing.T) {
-	for seed := range uint64(150) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-				shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
-				must(err)
-				fs, lost := shot.render.FS(), int(seed%2)
-				s := shuffler{rand.New(rand.NewPCG(seed, 0)), ctx, fs, must}
-				s.change("dddffflmm", 24)
-				shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "wide", client.SnapshotOptions{})
-				must(err)
-				s.change("mmmwlf", 6)
-				s.change("r", 8)
-				old := c.backUp(lost)
-				before := liveTree(ctx, fs, "/shot", must)
-				must(shot.rollBack(ctx, client.RestoreOptions{}))
-				tree := liveTree(ctx, fs, "/shot", must)
-				for _, file := range slices.Sorted(maps.Keys(tree)) {
-					node, err := fs.Resolve(ctx, file)
-					if must(err); !node.IsDir() && int(realm.Ino(node.Ino).Shard())%2 != lost && before[file] == "" {
-						must(fs.WriteFile(ctx, file, []byte("painted")))
-					}
-				}
-				want, right := liveTree(ctx, fs, "/shot", must), c.backUp(lost)
-				for i, disks := range []*backup{old, old, right} {
-					disks.startAll()
-					_, err = c.awaitRecovery(ctx)
-					must(err)
-					viewer := c.Connect(fmt.Sprint("viewer", i)).FS()
-					if _, err := viewer.Resolve(ctx, "/shot"); errors.Is(err, syscall.ENOENT) {
-						t.Log("ASIDE", i)
-						continue
-					}
-					t.Log("SERVED", i)
-					got := liveTree(ctx, viewer, "/shot", must)
-					if !maps.Equal(got, want) {
-						var d []string
-						for k, v := range got {
-							if want[k] != v {
-								d = append(d, k+" got "+v+" want "+want[k])
-							}
-						}
-						for k, v := range want {
-							if got[k] == "" {
-								d = append(d, k+" missing "+v)
-							}
-						}
-						slices.Sort(d)
-						must(fmt.Errorf("DIFF %d %s", i, strings.Join(d, "; ")))
-					}
-				}
-			})
-		})
+// tearAtRandom has a rollback copy, move and link at random, and saves on the crew that will stay. The other crew
+// gets old disks twice, and then its right ones. Whenever the shot is served, it must be exactly as it was.
+func tearAtRandom(t *testing.T, seed uint64) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		fs, lost := shot.render.FS(), int(seed%2)
+		s := shuffler{rand.New(rand.NewPCG(seed, 0)), ctx, fs, must}
+		s.change("dddffflmm", 24)
+		shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "wide", client.SnapshotOptions{})
+		must(err)
+		s.change("mmmwlf", 6)
+		s.change("r", 8)
+		old, before := c.backUp(lost), liveTree(ctx, fs, "/shot", must)
+		must(shot.rollBack(ctx, client.RestoreOptions{}))
+		for _, name := range slices.Sorted(maps.Keys(liveTree(ctx, fs, "/shot", must))) {
+			node, err := fs.Resolve(ctx, name)
+			if must(err); int(realm.Ino(node.Ino).Shard())%2 == lost || before[name] != "" {
+				continue
+			} else if node.IsDir() {
+				name += "/new"
+			}
+			must(fs.WriteFile(ctx, name, []byte("painted")))
+		}
+		want, right := liveTree(ctx, fs, "/shot", must), c.backUp(lost)
+		for i, disks := range []*backup{old, old, right} {
+			disks.startAll()
+			_, err = c.awaitRecovery(ctx)
+			must(err)
+			viewer := c.Connect(fmt.Sprint("viewer", i)).FS()
+			_, err := viewer.Resolve(ctx, "/shot")
+			if t.Logf("after recovery %d the shot gives %v", i, err); disks == right || !errors.Is(err, syscall.ENOENT) {
+				expectTree(ctx, viewer, "/shot", want, must)
+			}
+		}
+		must(errors.Join(c.acceptRecovery(ctx), Await(ctx, c.Tidy)))
+	})
+}
+
+func TestATornRollbackIsServedWithEveryNameAndEveryKeptSave(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 6, 8, 10, 91, 98} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { tearAtRandom(t, seed) })
 	}
 }

@@ -143,7 +143,7 @@ func (c *copies) parent(dir uint64) uint64 { return c.Timeline.Dir(dir).GetParen
 func (c *copies) keptFor(twin, dir uint64) uint64 {
 	original := c.originals[c.tags[twin]]
 	wasThere := func(parent uint64) bool { return parent == dir || c.isEarlier(parent) }
-	if kept := c.kept[c.tags[twin]]; kept != 0 || !slices.ContainsFunc(c.lostLinks[original], wasThere) {
+	if kept := c.kept[c.tags[twin]]; c.lostLinks[kept] != nil || !slices.ContainsFunc(c.lostLinks[original], wasThere) {
 		return kept
 	}
 	return original
@@ -152,7 +152,7 @@ func (c *copies) keptFor(twin, dir uint64) uint64 {
 // heir returns the directory that stands in the tree for a twin in lost+found, or 0.
 func (c *copies) heir(twin uint64) uint64 {
 	heir := c.kept[c.tags[twin]]
-	if original := c.originals[c.tags[twin]]; heir == 0 && original != 0 {
+	if original := c.originals[c.tags[twin]]; original != 0 && (heir == 0 || c.isInFound(heir)) {
 		if above := c.parent(twin); above == foundIno(c.Timeline.Era) || c.heir(above) == c.parent(original) {
 			heir = original
 		}
