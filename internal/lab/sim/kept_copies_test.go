@@ -124,8 +124,8 @@ func tearAtRandom(t *testing.T, seed uint64) {
 		s.change("dddffflmm", 24)
 		shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "wide", client.SnapshotOptions{})
 		must(err)
-		s.change("mmmwlf", 6)
-		s.change("r", 8)
+		s.change("mmmwlf", int(seed%7)*2)
+		s.change("r", 2+int(seed%13))
 		old, before := c.backUp(lost), liveTree(ctx, fs, "/shot", must)
 		must(shot.rollBack(ctx, client.RestoreOptions{}))
 		for _, name := range slices.Sorted(maps.Keys(liveTree(ctx, fs, "/shot", must))) {
@@ -153,7 +153,7 @@ func tearAtRandom(t *testing.T, seed uint64) {
 }
 
 func TestATornRollbackIsServedWithEveryNameAndEveryKeptSave(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 6, 8, 10, 91, 98} {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 6, 8, 10, 98, 460} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { tearAtRandom(t, seed) })
 	}
 }

@@ -141,22 +141,40 @@ func TestAnOlderPinKeepsNoNewOneWaitingForAShardThatHasLeft(t *testing.T) {
 }
 
 func TestAScheduleGoesOnWithoutAShardThatHasLeft(t *testing.T) {
-	known.Bug(t, "fix2-schedule-stops-for-a-shard-that-left", func(t *testing.T) {
-		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-			node := c.Connect("node")
-			fs := node.FS()
-			shot, far := dirsOnBothCrews(ctx, fs, must)
-			dir, err := fs.Resolve(ctx, shot)
-			must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
-			time.Sleep(5 * time.Second)
-			resumed := c.pauseSecondCrew(20 * time.Second)
-			_, err = node.AddSchedule(ctx, dir, client.Schedule{Every: 2 * time.Second, Last: 100})
-			must(err)
-			time.Sleep(time.Until(resumed))
-			taken, err := fs.ReadDir(ctx, shot+"/.snap")
-			if must(err); len(taken) < 9 {
-				t.Errorf("the schedule took %d of 10 snapshots", len(taken))
-			}
-		})
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node := c.Connect("node")
+		fs := node.FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		dir, err := fs.Resolve(ctx, shot)
+		must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+		time.Sleep(5 * time.Second)
+		resumed := c.pauseSecondCrew(20 * time.Second)
+		_, err = node.AddSchedule(ctx, dir, client.Schedule{Every: 2 * time.Second, Last: 100})
+		must(err)
+		time.Sleep(time.Until(resumed))
+		taken, err := fs.ReadDir(ctx, shot+"/.snap")
+		if must(err); len(taken) < 9 {
+			t.Errorf("the schedule took %d of 10 snapshots", len(taken))
+		}
+	})
+}
+
+func TestSnapshotsThatAShardLacksReplaceOnlyEachOther(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node := c.Connect("node")
+		fs := node.FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		dir, err := fs.Resolve(ctx, shot)
+		must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+		_, err = node.AddSchedule(ctx, dir, client.Schedule{Every: 2 * time.Second, Last: 1})
+		must(err)
+		time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(7 * time.Second)))
+		whole, err := fs.ReadDir(ctx, shot+"/.snap")
+		must(err)
+		time.Sleep(time.Until(c.pauseSecondCrew(21*time.Second)) - time.Second)
+		taken, err := fs.ReadDir(ctx, shot+"/.snap")
+		if must(err); len(taken) != 2 || taken[0].Name != whole[len(whole)-1].Name {
+			t.Errorf("after %v the schedule has %v", whole, taken)
+		}
 	})
 }

@@ -60,9 +60,6 @@ func (j *Job) KeepCopies(ctx context.Context, repeat *pb.Restore) ([][]*pb.Shard
 // gather relies on a copy being on the shard of its original.
 func (c *copies) gather(ctx context.Context) error {
 	for shard := range c.shards {
-		if err := c.survey(ctx, shard, pb.SurveyRequest_ENTRIES, c.addNames); err != nil {
-			return err
-		}
 		if !c.hasPart(shard) {
 			continue
 		}
@@ -72,6 +69,11 @@ func (c *copies) gather(ctx context.Context) error {
 			}
 		}
 	}
+	for shard := range c.shards {
+		if err := c.survey(ctx, shard, pb.SurveyRequest_ENTRIES, c.addNames); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -79,7 +81,7 @@ func (c *copies) addNames(page *pb.SurveyReply) {
 	for _, named := range page.Entries {
 		if ino := named.Entry.Ino; c.isTwin(ino) || c.isTwin(named.Dir) && !c.isEarlier(ino) {
 			c.given = append(c.given, named)
-		} else if c.isEarlier(ino) || c.lostLinks[ino] != nil {
+		} else if _, isOriginal := c.places[ino]; isOriginal || c.isEarlier(ino) {
 			c.places[ino] = place{named.Dir, string(named.Entry.Name)}
 		}
 	}
@@ -102,7 +104,7 @@ func (c *copies) addCopies(page *pb.SurveyReply) {
 func (c *copies) addOriginals(page *pb.SurveyReply) {
 	for _, inode := range page.Inodes {
 		if _, hasTwin := c.originals[inode.Tag]; hasTwin {
-			c.originals[inode.Tag] = inode.Ino
+			c.originals[inode.Tag], c.places[inode.Ino] = inode.Ino, place{}
 		}
 	}
 }
@@ -143,10 +145,19 @@ func (c *copies) parent(dir uint64) uint64 { return c.Timeline.Dir(dir).GetParen
 func (c *copies) keptFor(twin, dir uint64) uint64 {
 	original := c.originals[c.tags[twin]]
 	wasThere := func(parent uint64) bool { return parent == dir || c.isEarlier(parent) }
-	if kept := c.kept[c.tags[twin]]; c.lostLinks[kept] != nil || !slices.ContainsFunc(c.lostLinks[original], wasThere) {
-		return kept
+	kept := c.kept[c.tags[twin]]
+	if c.lostLinks[kept] == nil && (slices.ContainsFunc(c.lostLinks[original], wasThere) || c.isGivenUp(c.places[original].dir)) {
+		return original
 	}
-	return original
+	return kept
+}
+
+// isGivenUp reports whether a directory lacks its part of the rollback, and stays in lost+found.
+func (c *copies) isGivenUp(dir uint64) bool {
+	if dir == 0 || c.hasPart(realm.Ino(dir).Shard()) && !c.isHalfBuilt(dir) || !c.isInFound(dir) {
+		return false
+	}
+	return c.isHalfBuilt(dir) || bytes.Contains(c.Timeline.Dir(dir).GetName(), replacedMark(dir)) || c.isGivenUp(c.parent(dir))
 }
 
 // heir returns the directory that stands in the tree for a twin in lost+found, or 0.
@@ -167,7 +178,7 @@ func (c *copies) heir(twin uint64) uint64 {
 // It refuses one that somebody has moved.
 func (c *copies) claim(kept uint64, to place) (from place, ok bool) {
 	from = c.places[kept]
-	if from.dir == foundIno(c.Timeline.Era) || c.isHalfBuilt(from.dir) && c.isInFound(from.dir) {
+	if from.dir == foundIno(c.Timeline.Era) || c.isGivenUp(from.dir) {
 		c.places[kept] = to
 		return from, true
 	}
@@ -193,7 +204,9 @@ func (c *copies) steps(ctx context.Context, dirs bool) (steps [][]*pb.ShardMend,
 		if isAside {
 			if was, err = c.Find(ctx, to.dir, []byte(to.name)); err != nil {
 				return nil, err
-			} else if was != 0 && !c.isHalfBuilt(was) {
+			}
+			// The repeat has not seen a directory that was below the kept one, so that may still lack its part.
+			if lacksPart := dirs && realm.Ino(was).IsDir() && !c.hasPart(realm.Ino(was).Shard()); was != 0 && !lacksPart && !c.isHalfBuilt(was) {
 				continue
 			}
 		}
