@@ -1,13 +1,19 @@
 # With the right disks back, a whole shot stays set aside
 
-**State** Open.
+**State** Partly fixed: not where the first recovery has repeated the rollback on every shard.
 
 **Found by** An independent tester of the recovery's fixes (a model).
 
 **Seen** Old disks were started by mistake, and then the right ones. A clone, or a rollback that could not be repeated, is whole again but stays at `NAME.half-done-ERA` (O42). ced2b657 left a part in `lost+found`.
 
-**Cause** By reading, nothing takes back that rename.
+**Cause** Nothing took back that rename, and the shards dropped the trace by which the restore could be found whole.
 
-**Fix** None has been tried. The recovery could drop a stopped trace once every shard has its part, and give the target its old name if that is free.
+**Fix** From level 3 on the shards shelve the trace, with both names (`timeline/torn_shelf.go`). If any group goes back to before the renaming, the next recovery gives the old name back, if it is free, and judges the restore afresh.
+Accepting a recovery forgets the names that it has removed, so afterwards no disks make the target whole.
 
-**Test** The reproducer of this name in `internal/lab/e2e/reproducers`.
+**What is left** If no save can be seen in the target, a repeat may replace the sound copies too. With the right disks the names then lead to copies that are gone, the saves below those show up, and the next repeat is refused.
+The shot is then rightly called half done, but it was the first recovery that broke it. That was 1 of 330 random rollbacks. Refusing all such repeats would set aside many shots that are now made whole, and was not tried.
+
+**Test** `TestATornRollbackIsServedWithEveryNameAndEveryKeptSave` in `internal/lab/sim` fails without the fix. `TestTheRightDisksMendARollbackThatWasRepeatedOnEveryShard` shows the rest, and is marked.
+
+**Cost** Such a trace stays, like that of a whole restore.

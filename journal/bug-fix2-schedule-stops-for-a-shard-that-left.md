@@ -1,6 +1,6 @@
 # A schedule stops while a shard that has left its directory is down
 
-**State** Open.
+**State** Fixed.
 
 **Breaks** Y10, V4.
 
@@ -10,6 +10,8 @@
 
 **Cause** A schedule does nothing until all shards of its newest snapshot have applied it. That list has the shards that have left: leaving them out cured this, but [gave wrong answers after a recovery](bug-fix2-recovered-shard-haunts-a-snapshot.md).
 
-**Proposed fix** Not tried. Take the next snapshot once the present shards have the newest, and let nothing expire until all have.
+**Fix** The next snapshot is taken once the present shards have the newest. While a shard that has left lacks that, only snapshots that some shard lacks can expire. So those that a recovery would keep whole stay, and the others cannot pile up.
 
-**Test** `TestAScheduleGoesOnWithoutAShardThatHasLeft` in `internal/lab/sim` is expected to fail.
+**Test** `TestAScheduleGoesOnWithoutAShardThatHasLeft` in `internal/lab/sim` has lost its mark. `TestSnapshotsThatAShardLacksReplaceOnlyEachOther` covers the expiry.
+
+**Cost** Meanwhile a directory can have twice as many snapshots as its schedule keeps.

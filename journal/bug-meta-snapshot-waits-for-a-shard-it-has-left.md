@@ -22,7 +22,6 @@ Snapshots, pins and `--flush` do without such a shard. Whatever brings it back c
 
 An inode can arrive between the shard's answer and the command. So the command reads the events since the answer's position, and passes over each directory that something has entered. It passes over all if a restore has run.
 Diffs, deletions, holds, reservations and [recoveries](bug-fix2-recovered-shard-haunts-a-snapshot.md) still use the set that only grows, since they concern the past too.
-So a schedule takes one snapshot while such a shard is down, and then waits: a recovery might not keep that one whole, so it can take no other's place.
 
 **Test** `leaving_test.go` in `internal/lab/sim`. Its first test fails without the fix, and its second if the command trusts the shard's answer. The first reproducer, with `--seats 3`, says "right". An independent tester (a model) checked 1,098 snapshots after 1,381 random moves.
 

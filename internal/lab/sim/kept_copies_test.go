@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -156,4 +157,23 @@ func TestATornRollbackIsServedWithEveryNameAndEveryKeptSave(t *testing.T) {
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 6, 8, 10, 98, 460} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { tearAtRandom(t, seed) })
 	}
+}
+
+func TestTheRightDisksMendARollbackThatWasRepeatedOnEveryShard(t *testing.T) {
+	known.Bug(t, "fix2-right-disks-leave-shots-half-done", func(t *testing.T) { tearAtRandom(t, 930) })
+}
+
+func TestHalfARollbackIsNotServedThoughItsRecoveryWasAccepted(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		fs := shot.render.FS()
+		must(errors.Join(err, fs.RemoveAll(ctx, "/shot/take")))
+		old := c.backUp(int(realm.Root.Shard()) % 2)
+		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), fs.WriteFile(ctx, "/shot/frame", []byte("painted"))))
+		for range 2 {
+			old.startAll()
+			expectSetAside(ctx, c, must, "/shot")
+			must(c.acceptRecovery(ctx))
+		}
+	})
 }
