@@ -13,7 +13,7 @@
 A second attempt (042199c8 and 1d6ad0b6) matched copies by their tags, and had each kept one take the place of its twin after the repeat. It was undone too, since its tester found two worse bugs.
 A file that the rollback had moved, and not copied, stayed in the twin, so the shot was served without it. And a second recovery brought a twin back at a name that a user had deleted.
 
-**Fix** That attempt, mended (`timeline/mend/kept_copies.go`). Every entry of a twin whose inode is on a shard that lacked its part now moves to the kept directory, if its name is free there. No twin is listed as taken.
+**Fix** That attempt, mended (`timeline/mend/kept_copies.go`). Every entry of a twin whose inode is on a shard that lacked its part now moves to the kept directory, if its name is free there. No twin's link is listed as taken.
 An inode that the rollback had only moved gets its path back like a copy. Random rollbacks found two more holes, both closed: a surplus twin hid such an original, and a directory below a kept one still lacked its part.
 
 **Test** `TestASaveInACopyThatHasLostItsNameKeepsItsPath` has lost its mark, and `kept_copies_test.go` in `internal/lab/sim` has the siblings. In 330 of its random rollbacks, each with three recoveries, no shot was served with a wrong name or wrong contents.

@@ -1,6 +1,6 @@
 # With the right disks back, a whole shot stays set aside
 
-**State** Partly fixed: not where the first recovery has repeated the rollback on every shard.
+**State** Partly fixed: not always where the first recovery has repeated the rollback.
 
 **Found by** An independent tester of the recovery's fixes (a model).
 
@@ -13,6 +13,7 @@ Accepting a recovery forgets the names that it has removed, so afterwards no dis
 
 **What is left** If no save can be seen in the target, a repeat may replace the sound copies too. With the right disks the names then lead to copies that are gone, the saves below those show up, and the next repeat is refused.
 The shot is then rightly called half done, but it was the first recovery that broke it. That was 1 of 330 random rollbacks. Refusing all such repeats would set aside many shots that are now made whole, and was not tried.
+A whole shot is also set aside if somebody has renamed or removed a name across the crews, whose parts are now of different tries. The repeat cannot tell that from a name that the first recovery has cost.
 
 **Test** `TestATornRollbackIsServedWithEveryNameAndEveryKeptSave` in `internal/lab/sim` fails without the fix. `TestTheRightDisksMendARollbackThatWasRepeatedOnEveryShard` shows the rest, and is marked.
 

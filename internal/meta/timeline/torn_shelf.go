@@ -19,7 +19,9 @@ import (
 
 // staysShelved reports whether this recovery passes over a shard's trace.
 func (l *leader) staysShelved(trace *pb.RestoreTrace) (stays bool) {
-	l.group.View(func(state pebble.Reader) { stays = trace.Shelf != nil && stoppedTrace(state, trace.Number).GetShelf() == nil })
+	l.group.View(func(state pebble.Reader) {
+		stays = trace.Shelf != nil && stoppedTrace(state, trace.Number).GetShelf() == nil
+	})
 	return stays
 }
 

@@ -222,10 +222,10 @@ func (c *copies) steps(ctx context.Context, dirs bool) (steps [][]*pb.ShardMend,
 func replacedMark(dir uint64) []byte { return fmt.Appendf(nil, "replaced.%d.", dir) }
 
 // replace gives an inode the name of another, or a free one. It gives up no name if `from` is empty.
-// No disk can bring back a reason for a twin to have its name, so that is not listed as taken.
+// The other's link is not listed as taken, so that gets its name back only from disks that have the link.
 func (c *copies) replace(to place, was uint64, from place, ino uint64, kind uint32) (step []*pb.ShardMend) {
 	add := func(of uint64, part *pb.Part) {
-		step = append(step, &pb.ShardMend{Shard: uint32(realm.Ino(of).Shard()), Parts: []*pb.Part{part}, Undoable: c.isHalfBuilt(was)})
+		step = append(step, &pb.ShardMend{Shard: uint32(realm.Ino(of).Shard()), Parts: []*pb.Part{part}})
 	}
 	name := func(at place, was, ino uint64, kind uint32) {
 		add(at.dir, &pb.Part{Entries: []*pb.Part_EntryEdit{{Dir: at.dir, Was: was, Entry: &pb.Entry{Name: []byte(at.name), Ino: ino, Type: kind}}}})
@@ -234,6 +234,7 @@ func (c *copies) replace(to place, was uint64, from place, ino uint64, kind uint
 		add(ino, &pb.Part{Links: []*pb.Part_LinkEdit{{Ino: ino, From: from.dir, To: to.dir, Name: []byte(to.name)}}})
 	}
 	name(to, was, ino, kind)
+	step[0].Undoable = true
 	link(ino, from, to)
 	if from.dir != 0 {
 		name(from, ino, 0, 0)
