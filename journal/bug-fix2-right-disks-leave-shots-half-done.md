@@ -15,6 +15,6 @@ Accepting a recovery forgets the names that it has removed, so afterwards no dis
 The shot is then rightly called half done, but it was the first recovery that broke it. That was 1 of 330 random rollbacks. Refusing all such repeats would set aside many shots that are now made whole, and was not tried.
 A whole shot is also set aside if somebody has renamed or removed a name across the crews, whose parts are now of different tries. The repeat cannot tell that from a name that the first recovery has cost.
 
-**Test** `TestATornRollbackIsServedWithEveryNameAndEveryKeptSave` in `internal/lab/sim` fails without the fix. `TestTheRightDisksMendARollbackThatWasRepeatedOnEveryShard` shows the rest, and is marked.
+**Test** `TestATornRollbackIsServedWithEveryNameAndEveryKeptSave` in `internal/lab/sim` fails without the fix. `TestTheRightDisksMendARollbackThatWasRepeated` shows the rest, and is marked.
 
 **Cost** Such a trace stays, like that of a whole restore.

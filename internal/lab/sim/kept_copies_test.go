@@ -159,8 +159,24 @@ func TestATornRollbackIsServedWithEveryNameAndEveryKeptSave(t *testing.T) {
 	}
 }
 
-func TestTheRightDisksMendARollbackThatWasRepeatedOnEveryShard(t *testing.T) {
-	known.Bug(t, "fix2-right-disks-leave-shots-half-done", func(t *testing.T) { tearAtRandom(t, 930) })
+func TestTheRightDisksMendARollbackThatWasRepeated(t *testing.T) {
+	known.Bug(t, "fix2-right-disks-leave-shots-half-done", func(t *testing.T) {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+			fs, lost := shot.render.FS(), int(realm.Ino(shot.dir.Ino).Shard())%2
+			must(errors.Join(err, fs.Rename(ctx, "/shot/frame", "/shot/take/frame", 0)))
+			shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "moved", client.SnapshotOptions{})
+			must(errors.Join(err, fs.RemoveAll(ctx, "/shot/take")))
+			old := c.backUp(lost)
+			must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), fs.Rename(ctx, "/shot/take/frame", "/shot/take/final", 0)))
+			for _, disks := range []*backup{old, c.backUp(lost)} {
+				disks.startAll()
+				_, err = c.awaitRecovery(ctx)
+				must(err)
+			}
+			must(holds(ctx, c.Connect("viewer").FS(), "/shot/take/final", "bad"))
+		})
+	})
 }
 
 func TestHalfARollbackIsNotServedThoughItsRecoveryWasAccepted(t *testing.T) {
