@@ -475,6 +475,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Of two torn rollbacks, a recovery served the earlier](bug-fix2-recovery-serves-the-earlier-of-two-rollbacks.md) | Fixed |
 | [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Open |
 | [With read leases, a container's mount could miss a new name at its top](bug-unseen-caller-misses-a-new-name-at-the-top.md) | Fixed |
+| [A late read condemned a copy that had just been repaired](bug-late-read-condemns-a-repaired-copy.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |

@@ -1205,10 +1205,6 @@ A wait for a lock still has no limit, since no order among its waiters is promis
 The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).
 It still passes remains in which every file gives an error: only the directed tests demand that a kept part can be read.
 
-## A store's test that fails by chance
-
-`TestRotIsFoundAndRepaired/by_the_scrub` counts two repairs in about 3 runs of 100 under the race detector, also at ced2b657, and in 1 of 400 on one thread, as CI runs it.
-The scrub and the repair then both fetch the version. Having the scrub look again at whether it is still damaged did not end that, and was not kept. The test is unchanged.
 ## Locks, pinned tasks and hidden callers
 
 An independent tester of these fixes (a model) asked for the restored reproducers, and found what `inLoneThread` hid. Nobody else has checked the last row.
