@@ -476,6 +476,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Open |
 | [With read leases, a container's mount could miss a new name at its top](bug-unseen-caller-misses-a-new-name-at-the-top.md) | Fixed |
 | [A late read condemned a copy that had just been repaired](bug-late-read-condemns-a-repaired-copy.md) | Fixed |
+| [Failing over twice brought back half a transfer](bug-second-failover-restores-half-a-transfer.md) | Fixed |
+| [`mirror --once --overwrite` left the destination's changes](bug-mirror-once-does-not-overwrite.md) | Fixed |
+| [`sync` could link a new file to the copy of a removed one](bug-sync-links-a-reused-inode-number.md) | Fixed |
+| [Leaders whose clocks disagreed used up a schedule's hourly and daily places](bug-clocks-use-up-a-schedules-places.md) | Fixed |
+| [The totals of a long rollback preview said the opposite](bug-console-totals-of-a-rollback-are-reversed.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |

@@ -48,9 +48,11 @@ type Config struct {
 	Keep time.Duration
 	// Overwrite lets the first transfer replace changes that others have made at the destination.
 	Overwrite bool
-	Workers   int
-	Log       *slog.Logger
-	Progress  *Progress
+	// Once says that no later snapshot will be sent, so Overwrite cannot wait for one.
+	Once     bool
+	Workers  int
+	Log      *slog.Logger
+	Progress *Progress
 }
 
 // Mirror is not safe for concurrent use, but its Progress is.
@@ -165,7 +167,9 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 	if err := m.tidy(history, base, pending); err != nil {
 		return false, err
 	}
-	if len(pending) == 0 {
+	if len(pending) == 0 && m.Overwrite && m.Once {
+		return false, m.resend(ctx, history.Destination, base)
+	} else if len(pending) == 0 {
 		return true, nil
 	}
 	if err := m.transfer(ctx, pending[0], freeName(pending[0], history.Destination.Own())); err != nil {
