@@ -481,6 +481,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`sync` could link a new file to the copy of a removed one](bug-sync-links-a-reused-inode-number.md) | Fixed |
 | [Leaders whose clocks disagreed used up a schedule's hourly and daily places](bug-clocks-use-up-a-schedules-places.md) | Fixed |
 | [The totals of a long rollback preview said the opposite](bug-console-totals-of-a-rollback-are-reversed.md) | Fixed |
+| [`chmod -R g+s` made a mirror send every file again](bug-connector-setgid-resends-every-file.md) | Fixed |
+| [In a container, `sync` gave an unmapped owner's file to nobody](bug-connector-sync-gives-unmapped-files-to-nobody.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |
