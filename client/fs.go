@@ -252,7 +252,7 @@ func (f *FS) RemoveAll(ctx context.Context, p string) error {
 	if path.Clean("/"+p) == "/" {
 		return &fs.PathError{Op: "remove", Path: p, Err: syscall.EBUSY}
 	}
-	attr, err := f.Stat(ctx, p)
+	attr, err := f.Stat(f.forChange(ctx), p)
 	if err == nil && attr.Node.ReadOnly() {
 		return &fs.PathError{Op: "remove", Path: p, Err: syscall.EROFS}
 	}
@@ -300,6 +300,11 @@ func (f *FS) Link(ctx context.Context, existing, p string) error {
 		at, err := f.place(ctx, p, syscall.EEXIST)
 		if err == nil {
 			_, err = f.client.Link(ctx, source.Node, at)
+		}
+		if errors.Is(err, syscall.ENOENT) {
+			if now, failure := f.resolve(ctx, existing); failure == nil && now.Node != source.Node {
+				return syscall.ESTALE // It was replaced meanwhile.
+			}
 		}
 		return err
 	})

@@ -483,6 +483,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The totals of a long rollback preview said the opposite](bug-console-totals-of-a-rollback-are-reversed.md) | Fixed |
 | [`chmod -R g+s` made a mirror send every file again](bug-connector-setgid-resends-every-file.md) | Fixed |
 | [In a container, `sync` gave an unmapped owner's file to nobody](bug-connector-sync-gives-unmapped-files-to-nobody.md) | Fixed |
+| [The library's `Link` missed a name that was replaced](bug-connector-library-link-misses-a-replaced-name.md) | Fixed |
+| [Beside a backup, deleting files or coding them filled the cluster](bug-upkeep-deleting-fills-a-coded-cluster.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |
