@@ -476,6 +476,16 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Of two torn rollbacks, a recovery served the earlier](bug-fix2-recovery-serves-the-earlier-of-two-rollbacks.md) | Fixed |
 | [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Partly |
 | [With read leases, a container's mount could miss a new name at its top](bug-unseen-caller-misses-a-new-name-at-the-top.md) | Fixed |
+| [A late read condemned a copy that had just been repaired](bug-late-read-condemns-a-repaired-copy.md) | Fixed |
+| [Failing over twice brought back half a transfer](bug-second-failover-restores-half-a-transfer.md) | Fixed |
+| [`mirror --once --overwrite` left the destination's changes](bug-mirror-once-does-not-overwrite.md) | Fixed |
+| [`sync` could link a new file to the copy of a removed one](bug-sync-links-a-reused-inode-number.md) | Fixed |
+| [Leaders whose clocks disagreed used up a schedule's hourly and daily places](bug-clocks-use-up-a-schedules-places.md) | Fixed |
+| [The totals of a long rollback preview said the opposite](bug-console-totals-of-a-rollback-are-reversed.md) | Fixed |
+| [`chmod -R g+s` made a mirror send every file again](bug-connector-setgid-resends-every-file.md) | Fixed |
+| [In a container, `sync` gave an unmapped owner's file to nobody](bug-connector-sync-gives-unmapped-files-to-nobody.md) | Fixed |
+| [The library's `Link` missed a name that was replaced](bug-connector-library-link-misses-a-replaced-name.md) | Fixed |
+| [Beside a backup, deleting files or coding them filled the cluster](bug-upkeep-deleting-fills-a-coded-cluster.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |
