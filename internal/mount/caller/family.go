@@ -6,12 +6,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // maxStrangers bounds the processes that a Family remembers not to have the file open, each of which takes a descriptor.
 const maxStrangers = 128
 
-// Family is the processes that had a file open at some moment, and their descendants. An orphan has no ancestor to show
+const mappersLimit = 2 * time.Second
+
+// Family is the processes that had a file open, or else mapped, at some moment, and their descendants. An orphan has no ancestor to show
 // that. It is known by a descriptor of the file, or by being left in a member's session. A Family is not safe for concurrent use.
 type Family struct {
 	procfs, self  string
@@ -21,6 +24,7 @@ type Family struct {
 	members, strangers map[uint32]*os.Root
 	elders             map[uint32]*os.Root // The first members' ancestors, which may be orphans in their sessions too.
 	sessions           []uint32
+	mayBeAll           bool // Its first members could not be found.
 }
 
 // FamilyOf sends no file system a request, and neither do a Family's methods.
@@ -29,10 +33,11 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 	f.members, f.strangers, f.elders = map[uint32]*os.Root{}, map[uint32]*os.Root{}, map[uint32]*os.Root{}
 	f.self, _ = os.Readlink(f.procfs + "/self")
 	dirs, _ := filepath.Glob(f.procfs + "/[0-9]*") // Without any, the family is empty.
-	for _, dir := range dirs {
-		if !f.isOpenIn(Thread(dir)) {
-			continue
-		}
+	holders := slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool { return !f.isOpenIn(Thread(dir)) })
+	if len(holders) == 0 {
+		holders, f.mayBeAll = f.mappersAmong(dirs)
+	}
+	for _, dir := range holders {
 		if line := f.lineOf(Thread(dir)); len(line) > 0 {
 			f.note(f.members, line[0].id)
 			f.sessions = append(f.sessions, line[0].session)
@@ -44,11 +49,29 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 	return f
 }
 
-// Has reports whether a thread's process is in the family.
+// mappersAmong gives up on a process that keeps its memory locked, since that may be waiting for this very mount.
+func (f *Family) mappersAmong(dirs []string) (mappers []string, gaveUp bool) {
+	found := make(chan []string, 1)
+	go func() {
+		found <- slices.DeleteFunc(dirs, func(dir string) bool {
+			return filepath.Base(dir) == f.self || len(mappingsOf(dir, f.device, f.inode)) == 0
+		})
+	}()
+	select {
+	case mappers = <-found:
+		return mappers, false
+	case <-time.After(mappersLimit):
+		return nil, true
+	}
+}
+
+// Has reports whether a thread's process may be in the family.
 func (f *Family) Has(thread Thread) bool {
 	line := f.lineOf(thread)
 	if len(line) == 0 || strconv.Itoa(int(line[0].id)) == f.self {
 		return false
+	} else if f.mayBeAll {
+		return true
 	}
 	var parent process
 	for _, p := range slices.Backward(line) {

@@ -76,6 +76,23 @@ func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
 	wantChanges(t, dir)
 }
 
+func TestAResetLetsNoProgramGoOnWhoseMappingKeptItsLock(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	write(t, dir+"/db", "x")
+	file := open(t, dir+"/db", os.O_RDONLY)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ, syscall.MAP_SHARED)
+	check(t, errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_EX), file.Close()))
+	fenceAll(t, cluster)
+	wantReset(t, cluster, "/db lost a lock")
+	err = os.Mkdir(dir+"/unlocked", 0o755)
+	check(t, syscall.Munmap(mapping))
+	wantErrno(t, err, syscall.EIO)
+	wantChanges(t, dir)
+}
+
 // Each step is an orphan before it tries its change. One keeps the descriptor, and the other the session.
 func TestAResetLetsNoOrphanGoOnWithoutItsLock(t *testing.T) {
 	t.Parallel()
