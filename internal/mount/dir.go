@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -25,6 +26,8 @@ type listing struct {
 
 	shelf     *shelf // If set, it has the names and the entries.
 	shelvedAt int64
+
+	draft atomic.Pointer[draft]
 }
 
 type listed struct {
@@ -157,7 +160,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	f.table.Release(f.table.Node(in.NodeId), false)
-	f.dirs.take(in.Fh)
+	f.dirs.take(in.Fh).setDraft(nil)
 	f.releaseTask(in.Fh)
 	f.receivers.remove(in.Fh)
 }

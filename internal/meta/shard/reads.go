@@ -485,7 +485,8 @@ func (p *snapshotsPage) fill(s scope) error {
 		}
 		judged, request.After = judged+1, snapshot.Sequence
 		at := realm.Position(snapshot.Sequence)
-		if snapshot.Hidden != nil {
+		showsDraft := snapshot.Hidden.GetDraft() && request.WithWithheld && snapshot.Dir == request.Dir && s.hasDir(dir, at)
+		if snapshot.Hidden != nil && !showsDraft {
 			continue
 		}
 		if !s.hasDir(dir, at) {

@@ -243,9 +243,10 @@ func (u update) replaceSnapshot(snapshot *pb.Snapshot) {
 			u.totals.Snapshots--
 		}
 	}
-	kv.Put(u.state, keys.Bytes(snapshot.Name), snapshot)
-	u.listReservation(snapshot)
-	u.totals.Snapshots++
+	if pin := u.pins.snapshots[snapshot.Sequence]; pin.GetHidden().GetDraft() {
+		u.forgetPin(pin)
+	}
+	u.storeSnapshot(snapshot)
 }
 
 func (l *leader) proposeStep(ctx context.Context, step *pb.RecoveryStep) (*pb.Recovery, error) {

@@ -163,8 +163,14 @@ func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand)
 }
 
 func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.SnapshotReply, error) {
+	if request.OnlyFlush {
+		return &pb.SnapshotReply{}, l.flush(ctx, request.Ticket, request.Snapshot.GetDir(), time.Duration(request.FlushNanoseconds))
+	}
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
+	}
+	if request.Draft != 0 && (request.Snapshot.Reserves || request.Replaces != 0 || !l.isAtLevelThree()) {
+		return nil, wire.Refused(syscall.EINVAL)
 	}
 	if (request.Snapshot.Reserves || request.Replaces != 0) && l.isAtLevelThree() {
 		return l.createReserved(ctx, request)
@@ -199,7 +205,13 @@ func (l *leader) carryOut(ctx context.Context, command *pb.TimelineCommand) (*pb
 	if err != nil {
 		return nil, err
 	}
-	if _, err := l.reach(ctx, outcome.Milestone); err != nil {
+	milestone := outcome.Milestone
+	if command.GetCreate() != nil && syscall.Errno(outcome.Errno) == syscall.EEXIST { // A draft gets its name later than its sequence.
+		l.group.View(func(pebble.Reader) {
+			milestone = &pb.Milestone{Position: l.machine.totals.Position, Shards: milestone.GetShards()}
+		})
+	}
+	if _, err := l.reach(ctx, milestone); err != nil {
 		return nil, err
 	}
 	if outcome.Errno != 0 {

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/copier"
 	"github.com/realmfs/realmfs/internal/snapshot/send"
@@ -36,6 +37,9 @@ const maxRetryDelay = 10 * time.Minute
 
 // maxOutdatedListings is how many passes in a row may meet a change that their listing lacks.
 const maxOutdatedListings = 3
+
+// draftPause is the rest between two looks at a snapshot that is being checked.
+const draftPause = 500 * time.Millisecond
 
 var errNoSnapshots = errors.New("the source has no snapshot of its own; see 'realmfs snapshot schedule add'")
 
@@ -168,10 +172,23 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 	if len(pending) == 0 {
 		return true, nil
 	}
+	if early, err := m.mayOvertake(pending[0], base.Source, history.Source); err != nil || early {
+		time.Sleep(draftPause)
+		return false, err
+	}
 	if err := m.transfer(ctx, pending[0], freeName(pending[0], history.Destination.Own())); err != nil {
 		return false, fmt.Errorf("snapshot %q: %w", pending[0].Name, err)
 	}
 	return false, nil
+}
+
+// mayOvertake reports whether a draft lies between the base and the next snapshot, or has got its name since the listing.
+func (m *Mirror) mayOvertake(next, base client.Snapshot, listed send.Listing) (bool, error) {
+	all, err := control.SnapshotsAndDrafts(m.Source, base.Sequence)
+	return slices.ContainsFunc(all, func(s client.Snapshot) bool {
+		return s.Dir == next.Dir && s.Sequence < next.Sequence &&
+			!slices.ContainsFunc(listed.Snapshots, func(known client.Snapshot) bool { return known.Sequence == s.Sequence })
+	}), err
 }
 
 // pendingAfter returns the snapshots that are still to be sent, oldest first. The base may be zero.

@@ -322,7 +322,7 @@ type Event_Recovered struct {
 }
 
 type Event_Held struct {
-	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
+	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released, or it was a draft and has got its name.
 }
 
 type Event_Level struct {

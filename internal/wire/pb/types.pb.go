@@ -1240,6 +1240,7 @@ type Hidden struct {
 	// credential for one of them goes on reading it if the directory is moved away or removed.
 	Within        []uint64 `protobuf:"varint,2,rep,packed,name=within,proto3" json:"within,omitempty"`
 	Except        []uint64 `protobuf:"varint,3,rep,packed,name=except,proto3" json:"except,omitempty"` // Its tasks do not read these directories, so changes in them do not end its sharing.
+	Draft         bool     `protobuf:"varint,762,opt,name=draft,proto3" json:"draft,omitempty"`        // No task shares it, and it may yet get a name. See the timeline's drafts.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1294,13 @@ func (x *Hidden) GetExcept() []uint64 {
 		return x.Except
 	}
 	return nil
+}
+
+func (x *Hidden) GetDraft() bool {
+	if x != nil {
+		return x.Draft
+	}
+	return false
 }
 
 type Hold struct {
@@ -3199,13 +3207,14 @@ const file_types_proto_rawDesc = "" +
 	"\vrolled_back\x18\xe0\x03 \x01(\x04R\n" +
 	"rolledBack\x12%\n" +
 	"\x0erolled_back_to\x18\xe1\x03 \x01(\x04R\frolledBackTo\x12\x1b\n" +
-	"\breserves\x18\xf6\x04 \x01(\bR\breservesJ\x06\b\xf8\x05\x10\xf9\x05\"X\n" +
+	"\breserves\x18\xf6\x04 \x01(\bR\breservesJ\x06\b\xf8\x05\x10\xf9\x05\"o\n" +
 	"\x06Hidden\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +
 	"credential\x12\x16\n" +
 	"\x06within\x18\x02 \x03(\x04R\x06within\x12\x16\n" +
-	"\x06except\x18\x03 \x03(\x04R\x06except\"8\n" +
+	"\x06except\x18\x03 \x03(\x04R\x06except\x12\x15\n" +
+	"\x05draft\x18\xfa\x05 \x01(\bR\x05draft\"8\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x1e\n" +
 	"\n" +

@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+func TestARenderNodeNamesOnlySnapshotsThatPassTheirCheck(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, TLS: true})
+	shot, node, file := cluster.MountPath(0)+"/shot", labtest.Dir(t), filepath.Join(t.TempDir(), "node.pem")
+	renderFrames(t, shot+"/beauty", 2)
+	succeeds(t, "snapshot", "range", shot, "1-2")
+	succeeds(t, "credential", "issue", "node", "--role", "render", "--out", file, "--dir", cluster.Dir)
+	background(t, "mount", node, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", file)
+	awaitText(t, "/proc/self/mounts", node)
+
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for from, to := shot+"/beauty.2.png", shot+"-aside"; t.Context().Err() == nil; from, to = to, from {
+			if err := os.Rename(from, to); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	}()
+	t.Cleanup(func() { <-stopped })
+	for n, began := 0, time.Now(); time.Since(began) < 10*time.Second; n++ {
+		name := fmt.Sprint("take", n)
+		labtest.Shell(t, node+"/shot", fmt.Sprintf(`if %[1]s snapshot create . %[2]s --when-complete --mixed --timeout 2s
+			then %[1]s snapshot frames . %[2]s --mixed; else [[ ! -d .snap/%[2]s ]]; fi`, labtest.Binary(t), name))
+	}
+}
+
+func TestAMirrorWaitsForASnapshotThatIsBeingChecked(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can mirror")
+	}
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	shot, other := cluster.MountPath(0)+"/shot", cluster.MountPath(1)
+	renderFrames(t, shot+"/beauty", 2)
+	kept, err := control.OpenDraft(shot, "kept", 0)
+	check(t, err)
+	defer kept.Close()
+	dropped, err := control.OpenDraft(shot, "dropped", time.Second)
+	check(t, err)
+	defer dropped.Close()
+	labtest.Shell(t, other+"/shot", "rm beauty.2.png; mkdir .snap/later; [[ $(ls -A .snap) == later ]]")
+	if _, err := os.Stat(other + "/shot/.snap/" + kept.Snapshot.Name); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("another mount looks for the draft, and gets %v", err)
+	}
+
+	background(t, "mirror", other+"/shot", other+"/copy", "--every", "100ms")
+	time.Sleep(time.Second) // A mirror that waits for nothing has now sent the later one.
+	check(t, kept.Keep())
+	dropped.Close()
+	labtest.Eventually(t, time.Minute, func() error {
+		_, err := os.Stat(other + "/copy/.snap/later")
+		return err
+	})
+	labtest.Shell(t, other, "cmp {shot,copy}/.snap/kept/beauty.2.png; [[ ! -e shot/.snap/dropped ]]")
+}
