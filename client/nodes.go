@@ -89,10 +89,11 @@ type Attr struct {
 	amendments Amendments
 }
 
-// Amendments tells of the small changes, such as to a header, that a file has had since its WrittenIndex.
+// Amendments tells of the changes that have left a part of a file as it was.
 type Amendments struct {
-	WrittenMtime int64  // Its mtime before them, or 0 if there were none.
-	PatchedIndex uint64 // Places the last that replaced any bytes among the shard's values of WrittenIndex, or is 0.
+	WrittenMtime int64  // Its mtime before the small ones since its WrittenIndex, such as to a header, or 0 if there were none.
+	Patches      uint32 `json:",omitzero"` // How many handles have overwritten a part of it since it was last rewritten.
+	PatchedIndex uint64 // Places the last of those among the shard's values of WrittenIndex, or is 0.
 }
 
 // Amendments is zero for those that were made before format level 3.

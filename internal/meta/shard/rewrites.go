@@ -18,7 +18,7 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 	if u.level() < level.Two || replaced.GetMode()&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
-	file.WrittenIndex = u.totals.Index
+	file.WrittenIndex, file.Patches = u.totals.Index, 0
 	file.Removals, file.RemovedIndex = replaced.Removals, replaced.RemovedIndex
 	switch {
 	case replaced.Size == 0: // It was a placeholder, or its truncation has been counted.
@@ -34,9 +34,11 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 func (u *update) noteWriting(file *pb.Inode, change *pb.FileChange) {
 	if !change.Amends {
 		file.WrittenIndex, file.WrittenMtime, file.PatchedIndex = u.totals.Index, 0, 0
-		return
+	} else {
+		file.WrittenMtime = cmp.Or(file.WrittenMtime, file.Mtime)
 	}
-	if file.WrittenMtime = cmp.Or(file.WrittenMtime, file.Mtime); change.Patches {
+	file.Patches = uint32(max(0, int64(file.Patches)+int64(change.MorePatches)))
+	if file.Patches > 0 || change.Amends && change.Patches {
 		file.PatchedIndex = u.totals.Index
 	}
 }
@@ -114,7 +116,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
-		file.WrittenMtime, file.PatchedIndex = history.WrittenMtime, history.PatchedIndex
+		file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
 		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
 			file.WrittenIndex = 0
 		}

@@ -17,11 +17,7 @@ func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
 	for i, then := range earlier {
 		counted[i] = then.counting(func(_ int, m *member) uint32 { return m.Removals.Count })
 	}
-	entries := make([]Entry, len(t.frames))
-	for i, m := range t.frames {
-		entries[i] = m.Entry
-	}
-	removals := TellingRemovals(entries)
+	removals := TellingRemovals(t.entries())
 	return s.rewrittenLast(t.counting(func(i int, _ *member) uint32 { return removals[i] }), counted)
 }
 
@@ -96,7 +92,7 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 // byWriting orders frames by when they were written. It goes by their writers' clocks only where no shard can tell.
 func byWriting(a, b *member) int {
 	unordered := func(m *member) bool {
-		return m.WrittenIndex == 0 && (m.Rewrites+m.Removals.Count > 0 || m.Amendments.WrittenMtime != 0)
+		return m.WrittenIndex == 0 && (m.Rewrites+m.Removals.Count+m.Amendments.Patches > 0 || m.Amendments.WrittenMtime != 0)
 	} // It is a copy.
 	if a.WrittenIndex != b.WrittenIndex && !unordered(a) && !unordered(b) && realm.Ino(a.Ino).Shard() == realm.Ino(b.Ino).Shard() {
 		return cmp.Compare(a.WrittenIndex, b.WrittenIndex)

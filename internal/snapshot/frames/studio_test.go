@@ -90,9 +90,15 @@ func (s *studio) write(p string, data []byte) {
 // patch changes a file's header.
 func (s *studio) patch(p string) {
 	s.edit(p, func(n *inode) {
-		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), PatchedIndex: uint64(s.clock)}
+		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), Patches: n.amendments.Patches + 1, PatchedIndex: uint64(s.clock)}
 		n.Generation, n.Mtime = n.Generation+1, s.clock
 	})
+}
+
+// overwrite changes all but a file's header.
+func (s *studio) overwrite(p string) {
+	s.patch(p)
+	s.edit(p, func(n *inode) { n.amendments.WrittenMtime, n.WrittenIndex = 0, uint64(s.clock) })
 }
 
 func (s *studio) symlink(p, target string) {

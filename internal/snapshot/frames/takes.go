@@ -30,6 +30,14 @@ func (t take) inodes() map[uint64]int64 {
 	return numbers
 }
 
+func (t take) entries() []Entry {
+	entries := make([]Entry, len(t.frames))
+	for i, m := range t.frames {
+		entries[i] = m.Entry
+	}
+	return entries
+}
+
 // shifted returns the take as it would be in another sequence.
 func (t take) shifted(shift int64, wanted *Set) take {
 	t.frames = nil
@@ -117,20 +125,26 @@ func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges,
 func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges, error) {
 	known := false
 	for _, base := range bases {
+		isNewer := base.lacks
 		if !slices.ContainsFunc(t.frames, base.holds) {
-			continue
+			if isNewer = base.replacedBy; !slices.ContainsFunc(t.frames, base.amendedInto) {
+				continue
+			}
 		}
-		replaces := func(m *member) bool { return base.frame(m.number) != nil && base.lacks(m) }
+		replaces := func(m *member) bool { return base.frame(m.number) != nil && isNewer(m) }
 		if !slices.ContainsFunc(t.frames, replaces) {
 			known = known || !slices.ContainsFunc(t.frames, base.lacks)
 		} else if whole, err := s.wasWhole(base); whole || err != nil {
-			return numbers(t.frames, base.lacks), err
+			return numbers(t.frames, isNewer), err
 		}
 	}
 	if known || !complete {
 		return Ranges{}, nil
 	}
-	return s.mixtureByCounts(t, earlier)
+	if rewritten, err := s.mixtureByCounts(t, earlier); len(rewritten) > 0 || err != nil {
+		return rewritten, err
+	}
+	return s.mixtureByPatches(t, earlier)
 }
 
 func (s *survey) readEarlier(t take) error {

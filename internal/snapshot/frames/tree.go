@@ -1,7 +1,6 @@
 package frames
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -111,6 +110,3 @@ func (s Stat) sameContents(other Stat) bool {
 	}
 	return s.Mtime == other.Mtime && s.Size == other.Size && (s.Ino != other.Ino || s.Rewrites == other.Rewrites)
 }
-
-// WrittenAt is the mtime that a file had before it was amended.
-func (e Entry) WrittenAt() int64 { return cmp.Or(e.Amendments.WrittenMtime, e.Mtime) }

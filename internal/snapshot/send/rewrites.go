@@ -84,6 +84,12 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 	for i, count := range frames.TellingRemovals(entries) { // A copy could not tell which say nothing.
 		files[i].Removals.Count = count
 	}
+	fewest := slices.MinFunc(entries, func(a, b frames.Entry) int { return cmp.Compare(a.Amendments.Patches, b.Amendments.Patches) })
+	for i, late := range frames.PatchedLast(entries) { // Nor which patches.
+		if !late {
+			files[i].Amendments.Patches = fewest.Amendments.Patches
+		}
+	}
 	if allNew {
 		var ahead uint32
 		for _, f := range files {

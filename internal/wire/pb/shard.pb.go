@@ -2717,10 +2717,11 @@ type FileChange struct {
 	Drop    *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
 	GapEnd  uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
 	// These two need level 3.
-	Rewrites       bool `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
-	Amends         bool `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // So far, its handle has changed or added no more than a header's worth.
-	Patches        bool `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // It amends, and its handle has replaced bytes that had been written.
-	KeepsAbandoned bool `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
+	Rewrites       bool  `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
+	Amends         bool  `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // So far, its handle has changed or added no more than a header's worth.
+	Patches        bool  `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // Only in logs from before more_patches. It sets patched_index.
+	MorePatches    int32 `protobuf:"zigzag32,882,opt,name=more_patches,json=morePatches,proto3" json:"more_patches,omitempty"`        // Its handles that have become patches, less those that have turned out to be none. See Inode.patches.
+	KeepsAbandoned bool  `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2837,6 +2838,13 @@ func (x *FileChange) GetPatches() bool {
 		return x.Patches
 	}
 	return false
+}
+
+func (x *FileChange) GetMorePatches() int32 {
+	if x != nil {
+		return x.MorePatches
+	}
+	return 0
 }
 
 func (x *FileChange) GetKeepsAbandoned() bool {
@@ -5339,7 +5347,8 @@ type SetAttr_History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rewrites      uint32                 `protobuf:"varint,1,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	WrittenMtime  int64                  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
-	PatchedIndex  uint64                 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
+	PatchedIndex  uint64                 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"` // Only in logs from before patches.
+	Patches       uint32                 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
 	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
 	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
 	Unordered     bool                   `protobuf:"varint,4,opt,name=unordered,proto3" json:"unordered,omitempty"` // Its written_index becomes unknown instead.
@@ -5394,6 +5403,13 @@ func (x *SetAttr_History) GetWrittenMtime() int64 {
 func (x *SetAttr_History) GetPatchedIndex() uint64 {
 	if x != nil {
 		return x.PatchedIndex
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetPatches() uint32 {
+	if x != nil {
+		return x.Patches
 	}
 	return 0
 }
@@ -5815,7 +5831,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\x8e\x03\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xb2\x03\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -5829,7 +5845,8 @@ const file_shard_proto_rawDesc = "" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1b\n" +
 	"\brewrites\x18\xf8\x05 \x01(\bR\brewrites\x12\x17\n" +
 	"\x06amends\x18\xf0\x06 \x01(\bR\x06amends\x12\x19\n" +
-	"\apatches\x18\xf1\x06 \x01(\bR\apatches\x12(\n" +
+	"\apatches\x18\xf1\x06 \x01(\bR\apatches\x12\"\n" +
+	"\fmore_patches\x18\xf2\x06 \x01(\x11R\vmorePatches\x12(\n" +
 	"\x0fkeeps_abandoned\x18\xf9\x05 \x01(\bR\x0ekeepsAbandonedB\x06\n" +
 	"\x04_cut\"*\n" +
 	"\x04Hole\x12\x12\n" +
@@ -5871,7 +5888,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xe1\x05\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xfc\x05\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5887,11 +5904,12 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xd0\x01\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xeb\x01\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
-	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x1a\n" +
+	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x19\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
 	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +
 	"\tunordered\x18\x04 \x01(\bR\tunorderedB\a\n" +

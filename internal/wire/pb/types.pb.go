@@ -601,9 +601,10 @@ type Inode struct {
 	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
 	Removals     uint32 `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
 	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
-	// From level 3 on, for contents that were amended since written_index: their mtime before that, and the
-	// index of the last amendment that was a patch, or 0. See FileChange.
-	WrittenMtime int64  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
+	// From level 3 on, for contents that were amended since written_index: their mtime before that. See FileChange.
+	WrittenMtime int64 `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
+	// From level 3 on: how many handles have overwritten a part of the finished contents since the last rewrite, and if any has, the index of the last change.
+	Patches      uint32 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
 	PatchedIndex uint64 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
@@ -864,6 +865,13 @@ func (x *Inode) GetRemovedIndex() uint64 {
 func (x *Inode) GetWrittenMtime() int64 {
 	if x != nil {
 		return x.WrittenMtime
+	}
+	return 0
+}
+
+func (x *Inode) GetPatches() uint32 {
+	if x != nil {
+		return x.Patches
 	}
 	return 0
 }
@@ -3120,7 +3128,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa9\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\n" +
 	"\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -3158,7 +3166,8 @@ const file_types_proto_rawDesc = "" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
 	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12$\n" +
-	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
+	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12\x19\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12$\n" +
 	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
 	"\tlocked_as\x18\xe2\x04 \x01(\x04R\blockedAs\x12\x1c\n" +

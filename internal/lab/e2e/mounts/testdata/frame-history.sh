@@ -133,8 +133,9 @@ for n in 1 2 3; do
   render twice/patched $n $n
   printf '\x89PNG' 1<>twice/patched.$n.png
 done
-printf '\x89PNG' 1<>twice/patched.3.png
 judged twice safe
+printf '\x89PNG' 1<>twice/patched.3.png
+judged twice mixed
 
 # After a retry, a copy has the verdict of its original.
 mkdir retried
@@ -158,3 +159,32 @@ afresh safe
 render beauty 1 2
 stamp 1 2 3 4
 both mixed
+
+# Takes that skip the bytes which are the same: a few, or most.
+skipping() { for n in "${@:2}"; do dd if="$T/take/beauty.1.png" of="beauty.$n.png" bs="$1" skip=1 seek=1 conv=notrunc oflag=sync status=none; done; }
+mkdir "$A/skipping"
+cd "$A/skipping"
+realmfs snapshot range . 1-4
+render beauty 1 3
+head -c 30 beauty.1.png >beauty.4.png
+skipping 25 4 # It goes on with a cut frame.
+afresh safe
+skipping 8 1
+skipping 60 2
+both mixed
+skipping 8 3 4
+both safe
+skipping 60 1 2
+stamp 1 2 3 4
+afresh mixed
+
+# Only a snapshot shows this half take, since it evens out the counts.
+mkdir "$A/evened"
+cd "$A/evened"
+realmfs snapshot range . 1-4
+render beauty 1 2
+render beauty 1 4
+await . first
+render beauty 3 4
+stamp 1 2 3 4
+judged . mixed
