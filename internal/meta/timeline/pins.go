@@ -122,10 +122,10 @@ func (u update) releasePins(session realm.Session) {
 
 // endHolds follows the end of a session. The tasks of one that was fenced may be alive, so its pins stay for wire.PinGrace.
 func (u update) endHolds(session realm.Session, fenced bool) {
-	u.dropDrafts(session)
 	if !fenced || len(u.pins.holds[session].GetSequences()) == 0 {
 		u.releasePins(session)
 	}
+	u.dropDrafts(session)
 }
 
 func (u update) breakPin(sequence uint64) {

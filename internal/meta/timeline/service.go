@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -180,7 +181,15 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if err := l.flush(ctx, request.Ticket, request.Snapshot.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
 		return nil, err
 	}
-	return l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Create{Create: request}})
+	reply, err := l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Create{Create: request}})
+	if errors.Is(err, syscall.EEXIST) { // The caller must find it, though a draft gets its name later than its sequence.
+		var now *pb.Milestone
+		l.group.View(func(state pebble.Reader) { now = l.machine.milestone(state, request.Snapshot.Dir) })
+		if _, err := l.reach(ctx, now); err != nil {
+			return nil, err
+		}
+	}
+	return reply, err
 }
 
 func (l *leader) deleteSnapshot(ctx context.Context, request *pb.DeleteSnapshotRequest) (*pb.SnapshotReply, error) {
@@ -205,13 +214,7 @@ func (l *leader) carryOut(ctx context.Context, command *pb.TimelineCommand) (*pb
 	if err != nil {
 		return nil, err
 	}
-	milestone := outcome.Milestone
-	if command.GetCreate() != nil && syscall.Errno(outcome.Errno) == syscall.EEXIST { // A draft gets its name later than its sequence.
-		l.group.View(func(pebble.Reader) {
-			milestone = &pb.Milestone{Position: l.machine.totals.Position, Shards: milestone.GetShards()}
-		})
-	}
-	if _, err := l.reach(ctx, milestone); err != nil {
+	if _, err := l.reach(ctx, outcome.Milestone); err != nil {
 		return nil, err
 	}
 	if outcome.Errno != 0 {

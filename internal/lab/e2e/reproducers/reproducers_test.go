@@ -25,8 +25,6 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
 	"fix-emptied-pass-is-forgotten",
-	"fix-stamped-headers-hide-half-a-take",
-	"user-frames-overwritten-in-place-mix-nothing",
 	"user-whole-second-take-stays-mixed",
 }
 
