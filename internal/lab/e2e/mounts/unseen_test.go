@@ -54,14 +54,18 @@ func resetBlind(t *testing.T, cluster *local.Cluster, proc string) *os.File {
 	dir := cluster.MountPath(0)
 	held := open(t, dir+"/pid", os.O_RDONLY)
 	check(t, errors.Join(os.Remove(proc), unix.Flock(int(held.Fd()), unix.LOCK_EX)))
+	fenceAndReset(t, cluster)
+	return held
+}
+
+func fenceAndReset(t *testing.T, cluster *local.Cluster) {
 	fenceAll(t, cluster)
 	labtest.Eventually(t, time.Minute, func() error {
-		if heldUpBy, err := control.Reset(dir); len(heldUpBy) == 0 {
+		if heldUpBy, err := control.Reset(cluster.MountPath(0)); len(heldUpBy) == 0 {
 			return errors.Join(errors.New("it is not stuck"), err)
 		}
 		return nil
 	})
-	return held
 }
 
 func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
@@ -85,8 +89,7 @@ func TestAResetLetsNoProgramGoOnWhoseMappingKeptItsLock(t *testing.T) {
 	file := open(t, dir+"/db", os.O_RDONLY)
 	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ, syscall.MAP_SHARED)
 	check(t, errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_EX), file.Close()))
-	fenceAll(t, cluster)
-	wantReset(t, cluster, "/db lost a lock")
+	fenceAndReset(t, cluster)
 	err = os.Mkdir(dir+"/unlocked", 0o755)
 	check(t, syscall.Munmap(mapping))
 	wantErrno(t, err, syscall.EIO)
