@@ -489,6 +489,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [After a reset, a program whose mapping had kept its lock went on without it](bug-connector-mapped-lock-holder-passes-a-reset.md) | Fixed |
 | [A dead store that had been replaced could not be removed](bug-upkeep-replaced-store-cannot-be-removed.md) | Fixed |
 | [A full cluster with a dead store could not accept its recovery](bug-upkeep-full-cluster-cannot-accept-or-remove.md) | Fixed |
+| [After a restore with other stores, mounts waited and nothing said why](bug-upkeep-restore-hangs-after-stores-were-replaced.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |

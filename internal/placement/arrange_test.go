@@ -161,7 +161,7 @@ func TestADeadStoreNeedsRoomOnlyForWhatItStillHas(t *testing.T) {
 		f.free, f.policy.Unaccepted = 0, c.unaccepted
 		health := f.health()
 		health[1] = Health{Status: last, Silent: MinOutAfter}
-		if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: drain, Stores: []uint32{1}}, f.policy); (err == nil) != c.granted {
+		if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: drain, Stores: []uint32{1}, MapPosition: uint64(f.Position)}, f.policy); (err == nil) != c.granted {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
