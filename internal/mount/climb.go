@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
@@ -75,19 +74,9 @@ func (r *request) letInAstray() error {
 	m, parent := r.moves, r.table.Parent(r.node)
 	m.mu.Lock()
 	maps.DeleteFunc(m.strays, func(_ uint32, s stray) bool { return time.Since(s.since) > walkPatience })
-	m.lastStray = time.Now()
-	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray}
+	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: time.Now()}
 	m.mu.Unlock()
-	if parent != nil && parent.ID == client.Root {
-		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
-	}
 	return nil
-}
-
-func (m *moves) hasStrays() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return time.Since(m.lastStray) <= walkPatience
 }
 
 // hasClimbedAstray precedes each request that can be the first after a "..".

@@ -41,7 +41,6 @@ type node struct {
 	finders finders
 
 	permissions heldPermissions
-	maker       atomic.Uint32 // One more than the thread whose open has made the file, until the kernel has checked that open.
 
 	acl       aclState
 	mapped    mapped.File

@@ -188,8 +188,7 @@ func (r restorer) restoreCalls(saved callsState) {
 	r.secondWalks.mustWait, r.walkers.hidden = saved.SecondWalks, r.client.BeginWalk(client.Root)
 	r.secondTruncations.mustWait = maps.Clone(saved.SecondWalks)
 	for thread, s := range saved.Strays {
-		r.moves.lastStray = time.Now()
-		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray}
+		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, time.Now()}
 	}
 	r.proofs.byUser = map[uint32][]*proof{}
 	for _, p := range saved.Proofs {

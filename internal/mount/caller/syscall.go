@@ -23,6 +23,8 @@ type SystemCall struct {
 	Count      uint64 // The third: of bytes or of buffers.
 	Offset     uint64 // The fourth.
 	Flags      uint64 // The sixth.
+	// MayBeNarrow says that the thread's stack and code lie where those of a 32-bit program do, whose calls have other numbers.
+	MayBeNarrow bool
 }
 
 // Unknown stands for a call that cannot be seen.
@@ -56,7 +58,8 @@ func ParseSystemCall(text string) SystemCall {
 	if err != nil {
 		return Unknown
 	}
-	return SystemCall{number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[5]}
+	isHigh := func(address string) bool { return len(address) > len("0xffffffff") }
+	return SystemCall{number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[5], !slices.ContainsFunc(fields[7:], isHigh)}
 }
 
 // Splices reports whether the call moves data between descriptors. After an error, the kernel may try the rest again and still return a count.
@@ -182,13 +185,27 @@ func (c SystemCall) ChangesByPath() bool {
 	return isOpen && flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
 }
 
-// MayLeadToChange reports whether the call may change what a path leads to, or keep that for later calls to start from.
-func (c SystemCall) MayLeadToChange() bool {
+// OnlyLooks reports whether the call is known to change nothing by a path, and to keep nothing that a later change could start from.
+// So no open counts: a descriptor for reading will do for unlinkat, fchmod, flock or an ioctl.
+func (c SystemCall) OnlyLooks() bool {
 	switch c.Number {
-	case unix.SYS_BIND, unix.SYS_CHDIR, unix.SYS_CHROOT, unix.SYS_MOUNT, unix.SYS_IO_URING_ENTER:
-		return true
+	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT, unix.SYS_STATFS, unix.SYS_EXECVE,
+		unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR:
+		return !c.MayBeNarrow
 	}
-	return c.ChangesByPath() || c.OpensPath() || c.MayOpenPath()
+	const oldReadlink = 89
+	isOld := (c.Number == oldAccess || c.Number == oldReadlink) && runtime.GOARCH == "amd64"
+	return !c.MayBeNarrow && (isOld || c.IsStat() || c.ReadsXattr())
+}
+
+// UsesContents reports whether the call is known to work on the contents of a file that is already open.
+func (c SystemCall) UsesContents() bool {
+	switch c.Number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_LSEEK, unix.SYS_MMAP,
+		unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		return !c.MayBeNarrow
+	}
+	return !c.MayBeNarrow && c.Splices()
 }
 
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.

@@ -141,7 +141,6 @@ func testRemovedACL(t *testing.T, dir string, mode os.FileMode) {
 	wantErrno(t, err, syscall.ENODATA)
 }
 
-// The kernel keeps the top's attributes on a mount with read leases, so a path there can begin with its lookup.
 func TestAnUnseenCallerFindsEachNewNameAtTheTop(t *testing.T) {
 	t.Parallel()
 	needRoot(t)

@@ -176,6 +176,9 @@ func TestOnlyAReadGoesByAReadLease(t *testing.T) {
 			"chmod":  func() { _ = unix.Chmod(path, 0) },
 			"chdir":  func() { _ = unix.Chdir(path) },
 			"open":   func() { _, _ = unix.Open(path, unix.O_WRONLY, 0) },
+			// rm -r, tar -C and the snapshot commands begin so.
+			"open for reading":  func() { _, _ = unix.Open(path, unix.O_RDONLY, 0) },
+			"a call on no list": func() { _, _, _ = unix.NameToHandleAt(unix.AT_FDCWD, path, 0) },
 		} {
 			awaitLeases(t, d.b, 0, func() { _ = unix.Stat(path, new(unix.Stat_t)) })
 			if shardReads(t, d.b, call) == 0 {
