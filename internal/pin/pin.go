@@ -15,6 +15,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/pin/aclwatch"
 	"github.com/realmfs/realmfs/internal/pin/namespace"
 )
 
@@ -63,19 +64,23 @@ func (s *supervisor) run(l *layout, plan namespace.Plan) (syscall.WaitStatus, er
 	}
 	s.catchAll()
 	defer s.close()
-	pid, mounts, err := namespace.Start(plan)
+	child, err := namespace.Start(plan)
 	if err != nil {
 		return 0, err
-	} else if mounts == nil {
-		return s.await(pid), errors.New("the command was not started")
+	} else if child.Mounts == nil {
+		return s.await(child.Pid), errors.New("the command was not started")
 	}
-	w := &bindWatch{mounts: mounts, wanted: l.madeUp}
+	guard := &aclGuard{tell: s.tell}
+	if child.ACLs != nil {
+		go aclwatch.Serve(child.ACLs, guard.judge) // It ends with the process.
+	}
+	w := &bindWatch{mounts: child.Mounts, wanted: l.madeUp}
 	go func() { // It ends with the process.
 		if w.awaitLoss() {
 			s.signals <- os.Kill
 		}
 	}()
-	return s.await(pid), w.check()
+	return s.await(child.Pid), errors.Join(w.check(), guard.check())
 }
 
 // confirm waits for the command's writes, and asks each mount whether the task has failed.
