@@ -123,7 +123,7 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 		n.standIn = &standIn{r.table.Find(saved.StandIn.Usual), saved.StandIn.FormerNames}
 	}
 	if n.acl.lastAsked.Store(saved.ACLAsked); saved.ACL != nil {
-		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed, masks: 0o070})
+		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed, masks: 0o070, owners: []uint32{0, 1}})
 	}
 	n.finders.outside.Store(saved.FoundOutside)
 	for _, number := range saved.Finders {

@@ -65,7 +65,7 @@ func TestNoACLIsReadAfterItsRemovalWithoutAnyProcfs(t *testing.T) {
 	needRoot(t)
 	known.RacyBug(t, "removed-acl-shows-in-a-container", func(t *testing.T) {
 		_, blind := startBlind(t)
-		testRemovedACL(t, blind, 0o600)
+		testRemovedACL(t, blind, 0o600, newOwner)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -128,13 +129,15 @@ func TestAnUnseenCallerReadsNoACLAfterItsRemoval(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	cluster, blind := startBlind(t)
-	testRemovedACL(t, blind, 0o777)
-	testRemovedACL(t, mountInPidNamespace(t, cluster), 0o600)
+	testRemovedACL(t, blind, 0o777, newOwner)
+	testRemovedACL(t, blind, 0o600, 0)
+	testRemovedACL(t, mountInPidNamespace(t, cluster), 0o600, newOwner)
 }
 
-func testRemovedACL(t *testing.T, dir string, mode os.FileMode) {
-	path := dir + "/file"
+func testRemovedACL(t *testing.T, dir string, mode os.FileMode, owner int) {
+	path := fmt.Sprint(dir, "/of-", owner)
 	write(t, path, "")
+	check(t, os.Chown(path, owner, 0))
 	check(t, errors.Join(unix.Setxattr(path, acl.AccessName, sharedWith(newOwner), 0), unix.Removexattr(path, acl.AccessName), os.Chmod(path, mode)))
 	var err error
 	inLoneThread(func() { _, err = unix.Getxattr(path, acl.AccessName, make([]byte, page)) })
@@ -154,5 +157,40 @@ func TestAnUnseenCallerFindsEachNewNameAtTheTop(t *testing.T) {
 		go look() // It races with the recall.
 		time.Sleep(10 * time.Millisecond)
 		check(t, errors.Join(cluster.Resume(viewer), <-found))
+	}
+}
+
+// The writers have the same ids, and each stays in its call while the mount asks about it.
+func TestAnUnseenMemberIsToldFromAStrangerWhoWritesAnotherFile(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster, _ := startWithHostProc(t)
+	dir, mount, wanted := cluster.MountPath(0), local.Node{Kind: local.Mount}, map[int]uint32{2000: 0o2664, 2001: 0o664}
+	files := map[int]*os.File{}
+	for group := range wanted {
+		files[group] = open(t, fmt.Sprint(dir, "/", group), os.O_CREATE|os.O_WRONLY)
+		check(t, errors.Join(files[group].Chown(0, 2000), unix.Fchmod(int(files[group].Fd()), 0o2664)))
+	}
+	check(t, cluster.Pause(mount))
+	threads, results := make(chan int, len(files)), make(chan error, len(files))
+	for group, file := range files {
+		go inBriefThread(func() {
+			threads <- unix.Gettid()
+			became := errors.Join(unix.Setgroups([]int{group}), unix.Setfsgid(1001), unix.Setfsuid(1001))
+			_, err := file.WriteString("row")
+			results <- errors.Join(became, err)
+		})
+		waiting := fmt.Sprint("/proc/self/task/", <-threads, "/syscall")
+		labtest.Eventually(t, time.Minute, func() error {
+			if text, err := os.ReadFile(waiting); !strings.HasPrefix(string(text), fmt.Sprint(unix.SYS_WRITE, " ")) {
+				return errors.Join(errors.New("it is not writing"), err)
+			}
+			return nil
+		})
+	}
+	check(t, errors.Join(cluster.Resume(mount), <-results, <-results))
+	for group, mode := range wanted {
+		check(t, files[group].Sync())
+		wantMode(t, files[group].Name(), mode)
 	}
 }
