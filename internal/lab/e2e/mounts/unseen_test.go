@@ -160,37 +160,35 @@ func TestAnUnseenCallerFindsEachNewNameAtTheTop(t *testing.T) {
 	}
 }
 
-// The writers have the same ids, and each stays in its call while the mount asks about it.
-func TestAnUnseenMemberIsToldFromAStrangerWhoWritesAnotherFile(t *testing.T) {
+// The writers have the same ids, and their files the same inode number. The stranger's mount is paused, so she stays in her call.
+func TestAnUnseenMemberIsToldFromAStrangerWhoWritesElsewhere(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	cluster, _ := startWithHostProc(t)
-	dir, mount, wanted := cluster.MountPath(0), local.Node{Kind: local.Mount}, map[int]uint32{2000: 0o2664, 2001: 0o664}
-	files := map[int]*os.File{}
-	for group := range wanted {
-		files[group] = open(t, fmt.Sprint(dir, "/", group), os.O_CREATE|os.O_WRONLY)
-		check(t, errors.Join(files[group].Chown(0, 2000), unix.Fchmod(int(files[group].Fd()), 0o2664)))
-	}
-	check(t, cluster.Pause(mount))
-	threads, results := make(chan int, len(files)), make(chan error, len(files))
-	for group, file := range files {
-		go inBriefThread(func() {
+	needHostProc(t)
+	cluster, paused := startInContainers(t), local.Node{Kind: local.Mount, Index: 1}
+	table := open(t, cluster.MountPath(0)+"/table", os.O_CREATE|os.O_WRONLY)
+	check(t, errors.Join(table.Chown(0, 2000), unix.Fchmod(int(table.Fd()), 0o2664)))
+	elsewhere := open(t, cluster.MountPath(1)+"/table", os.O_RDWR)
+	threads, result := make(chan int, 2), make(chan error, 1)
+	writeAsMemberOf := func(group int, file *os.File) (err error) {
+		inBriefThread(func() {
 			threads <- unix.Gettid()
-			became := errors.Join(unix.Setgroups([]int{group}), unix.Setfsgid(1001), unix.Setfsuid(1001))
-			_, err := file.WriteString("row")
-			results <- errors.Join(became, err)
-		})
-		waiting := fmt.Sprint("/proc/self/task/", <-threads, "/syscall")
-		labtest.Eventually(t, time.Minute, func() error {
-			if text, err := os.ReadFile(waiting); !strings.HasPrefix(string(text), fmt.Sprint(unix.SYS_WRITE, " ")) {
-				return errors.Join(errors.New("it is not writing"), err)
+			if err = errors.Join(unix.Setgroups([]int{group}), unix.Setfsgid(1077), unix.Setfsuid(1077)); err == nil {
+				_, err = file.WriteString("row")
 			}
-			return nil
 		})
+		return err
 	}
-	check(t, errors.Join(cluster.Resume(mount), <-results, <-results))
-	for group, mode := range wanted {
-		check(t, files[group].Sync())
-		wantMode(t, files[group].Name(), mode)
-	}
+	check(t, cluster.Pause(paused))
+	go func() { result <- writeAsMemberOf(2001, elsewhere) }()
+	defer func() { check(t, errors.Join(cluster.Resume(paused), <-result)) }()
+	call := fmt.Sprint("/proc/self/task/", <-threads, "/syscall")
+	labtest.Eventually(t, time.Minute, func() error {
+		if text, err := os.ReadFile(call); !strings.HasPrefix(string(text), fmt.Sprint(unix.SYS_WRITE, " ")) {
+			return errors.Join(errors.New("the stranger is not writing"), err)
+		}
+		return nil
+	})
+	check(t, errors.Join(writeAsMemberOf(2000, table), table.Sync()))
+	wantMode(t, table.Name(), 0o2664)
 }
