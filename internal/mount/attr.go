@@ -135,6 +135,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		f.forgetAttr(r.node)
 		return fuse.OK
 	}
+	if status := r.checkCoveredPlace(); !status.Ok() {
+		return status
+	}
 	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return r.stale()

@@ -45,8 +45,6 @@ var errRemovedDir = errors.New("a change leads through a directory that another 
 // moved it first, and nobody remembers where. A change could succeed only by way of "..", and might then hit the wrong file.
 func (r *request) letIntoRemoved(err error) error {
 	switch {
-	case len(r.coveredViewsHere()) > 0 && !r.systemCall().StatsDescriptor() && !r.checkPlace().Ok():
-		return errWalkAgain
 	case r.table.Parent(r.node) == nil: // This mount has removed it.
 	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.
 		return r.letInAstray()
@@ -61,7 +59,8 @@ func (r *request) seemsToChangeByPath() bool {
 	if caller.IsVisible(r.caller.Pid) || !r.host.ShowsAll() {
 		return r.systemCall().ChangesByPath()
 	}
-	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.Call().ChangesByPath() })
+	// No name leads here, so a thread that does not hold the directory is changing something else.
+	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.Call().ChangesByPath() && t.MayHold(r.shownFile()) })
 	return changes || !known
 }
 

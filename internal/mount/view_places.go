@@ -71,6 +71,15 @@ func (r *request) checkPlace() fuse.Status {
 	return fuse.OK
 }
 
+// checkCoveredPlace is for the request for attributes that precedes each lookup. The lookup itself must not fail: the names in a covered
+// view's directory are everybody's, and the kernel would drop that one, with all that is mounted below it.
+func (r *request) checkCoveredPlace() fuse.Status {
+	if len(r.coveredViewsHere()) == 0 || r.ownWalker().watch.SystemCall(r.caller.Pid).StatsDescriptor() {
+		return fuse.OK
+	}
+	return r.checkPlace()
+}
+
 func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
 	for _, step := range way {
 		attr, err := r.client.Lookup(r.ctx, step.At)

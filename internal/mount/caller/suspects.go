@@ -21,20 +21,17 @@ func Seen(thread uint32) Thread { return Thread(pathOf(thread, "")) }
 type Hidden struct {
 	UID, GID uint32
 	Locks    bool // It takes or ends a lock.
-	// Device and Inode are st_dev and st_ino of the file that it writes. The first is 0 if it is no write, or that is unknown.
-	Device, Inode uint64
+	Written  File // Zero if it is no write.
 }
 
 // cannotComeFrom reports whether the request is a write, and a thread's call is none to that file.
 func (who Hidden) cannotComeFrom(t Thread, call SystemCall) bool {
-	if who.Device == 0 || call.MayBeNarrow {
+	if who.Written == (File{}) || call.MayBeNarrow {
 		return false
 	}
 	switch call.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FALLOCATE:
-		var file unix.Statx_t // This asks no file system.
-		err := unix.Statx(unix.AT_FDCWD, fmt.Sprint(t, "/fd/", uint32(call.Descriptor)), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &file)
-		return err == nil && (file.Ino != who.Inode || unix.Mkdev(file.Dev_major, file.Dev_minor) != who.Device)
+		return !t.mayLeadTo(fmt.Sprint("fd/", uint32(call.Descriptor)), who.Written)
 	case unix.SYS_CLOSE, unix.SYS_EXIT_GROUP, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_GETDENTS64:
 		return true
 	}

@@ -62,3 +62,21 @@ func TestATaskFailsThatWritesFromBelowAMovedLiveDirectory(t *testing.T) {
 	t.Run("on the host", func(t *testing.T) { playAll(t, test) })
 	t.Run("in a container", func(t *testing.T) { playInContainers(t, test) })
 }
+
+func TestATaskInARenamedLiveDirectoryTakesNoNameFromOthers(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needProcfs(t)
+	playAll(t, scenario{"rename", func(t *testing.T, d dirs) {
+		check(t, os.Mkdir(d.a+"/render", 0o755))
+		write(t, d.a+"/render/log", "")
+		task := startIn(t, d.a+"/render")
+		check(t, os.Rename(d.a+"/render", d.a+"/v1"))
+		log := open(t, d.a+"/v1/log", os.O_RDONLY)
+		task.do("cat log || printf refused", "refused")
+		task.finish(125, "was moved")
+		if path := pathOf(t, log); path != log.Name() {
+			t.Errorf("outside the task, the open file is said to be %s", path)
+		}
+	}})
+}

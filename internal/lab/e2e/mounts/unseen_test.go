@@ -192,3 +192,26 @@ func TestAnUnseenMemberIsToldFromAStrangerWhoWritesElsewhere(t *testing.T) {
 	check(t, errors.Join(writeAsMemberOf(2000, table), table.Sync()))
 	wantMode(t, table.Name(), 0o2664)
 }
+
+func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needHostProc(t)
+	cluster, paused := startInContainers(t), local.Node{Kind: local.Mount}
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	shot := holdShot(t, d)
+	check(t, errors.Join(os.RemoveAll(d.a+"/sq1/shot"), cluster.Pause(paused)))
+	bystander := exec.Command("mkdir", d.a+"/other")
+	bystander.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: 2078}}
+	check(t, bystander.Start())
+	defer func() { check(t, errors.Join(cluster.Resume(paused), bystander.Wait())) }()
+	labtest.Eventually(t, time.Minute, func() error {
+		if function, err := os.ReadFile(fmt.Sprint("/proc/", bystander.Process.Pid, "/wchan")); string(function) != "request_wait_answer" {
+			return errors.Join(fmt.Errorf("the bystander is in %q", function), err)
+		}
+		return nil
+	})
+	var err error
+	inBriefThread(func() { err = errors.Join(unix.Setfsgid(2078), syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t))) })
+	check(t, err)
+}
