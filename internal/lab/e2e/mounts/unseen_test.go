@@ -212,6 +212,8 @@ func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
 		return nil
 	})
 	var err error
-	inBriefThread(func() { err = errors.Join(unix.Setfsgid(2078), syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t))) })
+	inBriefThread(func() {
+		err = errors.Join(unix.Setfsgid(2078), syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)))
+	})
 	check(t, err)
 }
