@@ -299,6 +299,11 @@ func (f *FS) Link(ctx context.Context, existing, p string) error {
 		if err == nil {
 			_, err = f.client.Link(ctx, source.Node, at)
 		}
+		if errors.Is(err, syscall.ENOENT) {
+			if now, failure := f.resolve(ctx, existing); failure == nil && now.Node != source.Node {
+				return syscall.ESTALE // It was replaced meanwhile.
+			}
+		}
 		return err
 	})
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"fmt"
-	"os"
 	"syscall"
 	"testing"
 	"time"
