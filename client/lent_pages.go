@@ -63,8 +63,8 @@ func (c *Client) OnReclaim(drop func(context.Context, Node)) {
 
 // Mapper has what BeginFill may ask about its program, once it has had to wait. Either function may be nil.
 type Mapper struct {
-	// IsWritable reports whether it has a writable mapping of the file. The fill then waits for a
-	// silent holder that could have one too, since such programs tend to write to the same pages.
+	// IsWritable reports whether any program may have a writable mapping of the file. The fill
+	// then waits for a silent holder too, whoever has asked for it, since mappings share their pages.
 	IsWritable func() bool
 	// HasEnded ends a mappable handle's wait for a reservation. It is for a program whose end the context does not show.
 	HasEnded func() bool
@@ -157,7 +157,7 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct
 		switch l := &n.lease; {
 		case c.session.ended:
 			_, err = c.admitLocked(ctx)
-		case l.state == acquiring && l.holderIsSilent && l.holderMayMap && f.mappable && look != nil:
+		case l.state == acquiring && l.holderIsSilent && look != nil && f.mayOnlyReadLocked():
 			c.mu.Unlock()
 			isWritable, look = look(), nil
 			c.mu.Lock()
@@ -252,7 +252,6 @@ func (c *Client) noteHolderLocked(s *session, n *inode, request *error) {
 	c.mu.Lock()
 	if n.lease.failure == request {
 		n.lease.holderIsSilent, n.lease.holderAwaits = reply.GetHolderIsSilent(), reply.GetHolderAwaits()
-		n.lease.holderMayMap = reply.GetHolderMayMap()
 		n.changed.raise()
 	}
 }

@@ -24,6 +24,20 @@ func (r *request) mapsForWriting(limit time.Duration) (maps, known bool) {
 	return within(limit, func() (bool, bool) { return caller.MapsForWriting(thread, device, inode) })
 }
 
+// mayBeMappedForWriting asks the same of every process, and is true in doubt. It reads the mappings of the whole machine.
+func (r *request) mayBeMappedForWriting() bool {
+	procfs, device, inode := r.host, r.kernel.Number(), inodeNumber(r.node.ID)
+	if maps, known := r.mapsForWriting(lookLimit); maps {
+		return true
+	} else if !procfs.ShowsAll() {
+		if procfs = "/proc"; !known {
+			return true
+		}
+	}
+	maps, known := within(lookLimit, func() (bool, bool) { return procfs.MapsForWriting(device, inode), true })
+	return maps || !known
+}
+
 // hostSearchPause is the time between one fill's searches of the host's procfs.
 const hostSearchPause = 2 * time.Second
 
@@ -31,10 +45,7 @@ const hostSearchPause = 2 * time.Second
 func (r *request) mapper() client.Mapper {
 	searched := time.Now()
 	return client.Mapper{
-		IsWritable: func() bool {
-			maps, known := r.mapsForWriting(lookLimit)
-			return maps || !known
-		},
+		IsWritable: r.mayBeMappedForWriting,
 		HasEnded: func() bool {
 			if caller.IsVisible(r.caller.Pid) || time.Since(searched) < hostSearchPause {
 				return false

@@ -58,9 +58,6 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	if err := l.proposeAcquire(ctx, request); err != nil {
 		return nil, err
 	}
-	if request.Mappable {
-		l.guests.noteMappable(session, ino)
-	}
 	var reply *pb.AcquireReply
 	l.group.View(func(state pebble.Reader) {
 		if m.leases[ino].session != session {

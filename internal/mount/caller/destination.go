@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"unsafe"
@@ -149,7 +150,17 @@ func MapsForWriting(thread uint32, device, inode uint64) (maps, known bool) {
 		return false, false
 	}
 	text, err := os.ReadFile(pathOf(thread, "maps"))
-	return slices.ContainsFunc(parseSharedMappings(string(text), 0, math.MaxUint64), func(m mapQuery) bool {
+	return hasWritableMapping(string(text), device, inode), !errors.Is(err, os.ErrPermission)
+}
+
+// MapsForWriting reports whether any process that may be looked at has one.
+func (h Host) MapsForWriting(device, inode uint64) bool {
+	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // It fails only for a malformed pattern.
+	return slices.ContainsFunc(processes, func(dir string) bool { return hasWritableMapping(Thread(dir).read("maps"), device, inode) })
+}
+
+func hasWritableMapping(maps string, device, inode uint64) bool {
+	return slices.ContainsFunc(parseSharedMappings(maps, 0, math.MaxUint64), func(m mapQuery) bool {
 		return m.inode == inode && unix.Mkdev(m.major, m.minor) == device
-	}), !errors.Is(err, os.ErrPermission)
+	})
 }

@@ -1399,7 +1399,6 @@ type AcquireRequest struct {
 	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
 	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                 // As in Step.
-	Mappable      bool                   `protobuf:"varint,730,opt,name=mappable,proto3" json:"mappable,omitempty"`                  // See AttendRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1497,13 +1496,6 @@ func (x *AcquireRequest) GetReceiving() []*Reservation {
 	return nil
 }
 
-func (x *AcquireRequest) GetMappable() bool {
-	if x != nil {
-		return x.Mappable
-	}
-	return false
-}
-
 // RecallRequest asks how the recall of a write lease stands. Only the shard can
 // tell a client's fault from an outage of the servers.
 type RecallRequest struct {
@@ -1573,7 +1565,6 @@ type RecallReply struct {
 	HolderIsSilent      bool                   `protobuf:"varint,1,opt,name=holder_is_silent,json=holderIsSilent,proto3" json:"holder_is_silent,omitempty"`              // Though the servers work, and it has been heard by this leader.
 	CountedMilliseconds uint32                 `protobuf:"varint,2,opt,name=counted_milliseconds,json=countedMilliseconds,proto3" json:"counted_milliseconds,omitempty"` // Towards the holder's fence.
 	HolderAwaits        []uint64               `protobuf:"varint,3,rep,packed,name=holder_awaits,json=holderAwaits,proto3" json:"holder_awaits,omitempty"`               // What the holder has lately given as RecallRequest.awaits.
-	HolderMayMap        bool                   `protobuf:"varint,4,opt,name=holder_may_map,json=holderMayMap,proto3" json:"holder_may_map,omitempty"`                    // See AttendRequest.mappable.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1627,13 +1618,6 @@ func (x *RecallReply) GetHolderAwaits() []uint64 {
 		return x.HolderAwaits
 	}
 	return nil
-}
-
-func (x *RecallReply) GetHolderMayMap() bool {
-	if x != nil {
-		return x.HolderMayMap
-	}
-	return false
 }
 
 // A session numbers its requests for leases, and says with each release which it
@@ -1809,9 +1793,8 @@ type AttendRequest struct {
 	Marked     uint64   `protobuf:"varint,71,opt,name=marked,proto3" json:"marked,omitempty"`
 	Voided     uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
 	// It is giving a lease back, behind writes that are on a slow link, that servers have no room for, or that wait for a base.
-	Sending       bool     `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
-	Flushing      bool     `protobuf:"varint,140,opt,name=flushing,proto3" json:"flushing,omitempty"`        // Answer at once: a flush is under way, and the next poll may report it.
-	Mappable      []uint64 `protobuf:"varint,730,rep,packed,name=mappable,proto3" json:"mappable,omitempty"` // The files whose leases it has or wants, and that it could write through a mapping.
+	Sending       bool `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
+	Flushing      bool `protobuf:"varint,140,opt,name=flushing,proto3" json:"flushing,omitempty"` // Answer at once: a flush is under way, and the next poll may report it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,13 +1897,6 @@ func (x *AttendRequest) GetFlushing() bool {
 		return x.Flushing
 	}
 	return false
-}
-
-func (x *AttendRequest) GetMappable() []uint64 {
-	if x != nil {
-		return x.Mappable
-	}
-	return nil
 }
 
 // Mark says that a session has a file open for writing. See Changes.unfinished.
@@ -5700,7 +5676,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xaf\x02\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x9a\x02\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -5711,17 +5687,15 @@ const file_shard_proto_rawDesc = "" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
 	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12\x1b\n" +
-	"\bmappable\x18\xda\x05 \x01(\bR\bmappable\"b\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingJ\x06\b\xda\x05\x10\xdb\x05\"b\n" +
 	"\rRecallRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
-	"\x06awaits\x18\x03 \x03(\x04R\x06awaits\"\xb5\x01\n" +
+	"\x06awaits\x18\x03 \x03(\x04R\x06awaits\"\x95\x01\n" +
 	"\vRecallReply\x12(\n" +
 	"\x10holder_is_silent\x18\x01 \x01(\bR\x0eholderIsSilent\x121\n" +
 	"\x14counted_milliseconds\x18\x02 \x01(\rR\x13countedMilliseconds\x12#\n" +
-	"\rholder_awaits\x18\x03 \x03(\x04R\fholderAwaits\x12$\n" +
-	"\x0eholder_may_map\x18\x04 \x01(\bR\fholderMayMap\"6\n" +
+	"\rholder_awaits\x18\x03 \x03(\x04R\fholderAwaitsJ\x04\b\x04\x10\x05\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
@@ -5733,7 +5707,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12&\n" +
 	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12\x17\n" +
-	"\x06losses\x18\xe0\x03 \x01(\bR\x06losses\"\xc5\x02\n" +
+	"\x06losses\x18\xe0\x03 \x01(\bR\x06losses\"\xb0\x02\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
@@ -5747,8 +5721,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06marked\x18G \x01(\x04R\x06marked\x12\x16\n" +
 	"\x06voided\x18H \x01(\x04R\x06voided\x12\x18\n" +
 	"\asending\x18Z \x01(\bR\asending\x12\x1b\n" +
-	"\bflushing\x18\x8c\x01 \x01(\bR\bflushing\x12\x1b\n" +
-	"\bmappable\x18\xda\x05 \x03(\x04R\bmappable\"J\n" +
+	"\bflushing\x18\x8c\x01 \x01(\bR\bflushingJ\x06\b\xda\x05\x10\xdb\x05\"J\n" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +

@@ -79,10 +79,17 @@ func TestMappedPagesHaveTheirLeaseAfterARemount(t *testing.T) {
 
 // It runs alone, since a fault that waits stops this process's collector.
 func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
+	memory, theirs := storeToAPageThatWasOnlyRead(t)
+	wantErrno(t, unix.Msync(memory, unix.MS_SYNC), syscall.EIO)
+	wantFile(t, theirs, "BB2")
+}
+
+// storeToAPageThatWasOnlyRead makes a mapping writable after a load, beside a paused mount that has changed the page.
+func storeToAPageThatWasOnlyRead(t *testing.T) (_ []byte, onOtherMount string) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	mine, theirs := cluster.MountPath(0)+"/record", cluster.MountPath(1)+"/record"
 	write(t, mine, "AA1")
-	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
+	memory, other := mapToRead(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
 	writeAt(t, other, 0, "AA1")                        // It has room at the stores from now on.
 	for _, store := range cluster.Nodes(local.Store) { // So that the write is not committed before the pause.
 		check(t, cluster.Pause(store))
@@ -97,10 +104,10 @@ func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
 	if took := time.Since(began); took > 20*time.Second {
 		t.Errorf("the load took %v", took)
 	}
+	check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
 	copy(memory, "AA3")
 	check(t, errors.Join(cluster.Resume(secondMount), other.Close()))
-	wantErrno(t, unix.Msync(memory, unix.MS_SYNC), syscall.EIO)
-	wantFile(t, theirs, "BB2")
+	return memory, theirs
 }
 
 // A mapped write that waits for the lease in its fault, and not in its write-back, holds up no other change.
@@ -267,6 +274,10 @@ func TestAPauseOfAnotherMapperCostsNoMappedWrite(t *testing.T) {
 	testStoreBesidePausedWriter(t, os.O_RDWR)
 }
 
+func TestAPauseOfAPlainWriterCostsNoMappedWrite(t *testing.T) {
+	testStoreBesidePausedWriter(t, os.O_WRONLY)
+}
+
 func testStoreBesidePausedWriter(t *testing.T, flags int) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	mine, theirs := cluster.MountPath(0)+"/slots", cluster.MountPath(1)+"/slots"
@@ -282,4 +293,54 @@ func testStoreBesidePausedWriter(t *testing.T, flags int) {
 	time.Sleep(5 * time.Second) // A reader would have its page by now.
 	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
 	wantFile(t, theirs, "ab")
+}
+
+func TestAnotherProgramsLoadCostsNoMappedWrite(t *testing.T) {
+	labtest.NeedTool(t, "python3")
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine, theirs := cluster.MountPath(0)+"/slots", cluster.MountPath(1)+"/slots"
+	write(t, mine, "..")
+	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
+	viewer := exec.Command("python3", "-uc", `import mmap, os, sys
+view = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print(); sys.stdin.read(); view[0]`, mine)
+	order, orderErr := viewer.StdinPipe()
+	answer, answerErr := viewer.StdoutPipe()
+	check(t, errors.Join(orderErr, answerErr, viewer.Start()))
+	_, err := answer.Read(make([]byte, 1))
+	writeAt(t, other, 1, "?")
+	check(t, errors.Join(err, cluster.Pause(secondMount), order.Close()))
+	time.Sleep(5 * time.Second) // The viewer would have its page by now, if it were alone.
+	stored := beginStore(t, memory, 'a')
+	check(t, cluster.Resume(secondMount))
+	writeAt(t, other, 1, "b")
+	check(t, errors.Join(<-stored, viewer.Wait(), other.Close(), unix.Msync(memory, unix.MS_SYNC)))
+	wantFile(t, theirs, "ab")
+}
+
+func TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	top := cluster.MountPath(0)
+	write(t, top+"/frame", "..")
+	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
+	writeAt(t, open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY), 1, ".")
+	check(t, cluster.Pause(secondMount))
+	defer cluster.Resume(secondMount)
+	select {
+	case <-beginStore(t, memory, 'x'):
+	case <-time.After(10 * time.Second):
+	}
+	within(t, 5*time.Second, "a change", func() error { return os.Mkdir(top+"/done", 0o755) })
+}
+
+func TestANewReaderOfAMappedFileWaitsForNoUnreachableWriter(t *testing.T) {
+	needDirectReads(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine := cluster.MountPath(0) + "/f"
+	write(t, mine, "..")
+	mapShared(t, open(t, mine, os.O_RDWR), page)[0] = 'a'
+	writeAt(t, open(t, cluster.MountPath(1)+"/f", os.O_WRONLY), 1, "b")
+	check(t, cluster.Pause(secondMount))
+	defer cluster.Resume(secondMount)
+	within(t, 20*time.Second, "the read", func() error { _, err := os.ReadFile(mine); return err })
 }

@@ -27,23 +27,6 @@ func TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	})
 }
 
-func TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange(t *testing.T) {
-	known.Bug(t, "change-waits-for-a-mapped-files-writer", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		top := cluster.MountPath(0)
-		write(t, top+"/frame", "..")
-		memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
-		writeAt(t, open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY), 1, ".")
-		check(t, cluster.Pause(secondMount))
-		defer cluster.Resume(secondMount)
-		select {
-		case <-beginStore(t, memory, 'x'):
-		case <-time.After(10 * time.Second):
-		}
-		within(t, 5*time.Second, "a change", func() error { return os.Mkdir(top+"/done", 0o755) })
-	})
-}
-
 func TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile(t *testing.T) {
 	known.RacyBug(t, "mount-mapped-store-missing-before-done", func(t *testing.T) {
 		playInContainers(t, scenario{"truncate", testTruncationByPath})
@@ -103,6 +86,32 @@ func TestAnUnseenWriterThatDiesLeavesItsFileUnfinished(t *testing.T) {
 	})
 }
 
-func TestAPauseOfAPlainWriterCostsNoMappedWrite(t *testing.T) {
-	known.RacyBug(t, "promise-short-pause-costs-another-mount-its-write", func(t *testing.T) { testStoreBesidePausedWriter(t, os.O_WRONLY) })
+func TestAPauseCostsNoWriteToAMappingThatIsMadeWritableMeanwhile(t *testing.T) {
+	known.RacyBug(t, "promise-short-pause-costs-another-mount-its-write", func(t *testing.T) {
+		memory, _ := storeToAPageThatWasOnlyRead(t)
+		check(t, unix.Msync(memory, unix.MS_SYNC))
+	})
+}
+
+func TestALoadThroughAWritableMappingWaitsForNoUnreachableWriter(t *testing.T) {
+	known.Bug(t, "load-waits-for-an-unreachable-writer", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		write(t, cluster.MountPath(0)+"/f", "..")
+		memory := mapShared(t, open(t, cluster.MountPath(0)+"/f", os.O_RDWR), page)
+		writeAt(t, open(t, cluster.MountPath(1)+"/f", os.O_WRONLY), 1, "b")
+		check(t, cluster.Pause(secondMount))
+		defer cluster.Resume(secondMount)
+		loaded := beginLoad(t, memory)
+		within(t, 5*time.Second, "the load", func() error { return <-loaded })
+	})
+}
+
+// beginLoad is beginStore's counterpart.
+func beginLoad(t *testing.T, memory []byte) <-chan error {
+	sink, loaded := open(t, t.TempDir()+"/sink", os.O_CREATE|os.O_WRONLY), make(chan error, 1)
+	go func() {
+		_, err := sink.Write(memory[:1])
+		loaded <- err
+	}()
+	return loaded
 }
