@@ -174,6 +174,13 @@ func TestAPageFaultThatWaitsHoldsUpNoReaderAndNoOtherSave(t *testing.T) {
 	wantFile(t, cluster.MountPath(1)+"/g", "cb")
 }
 
+// storeWithoutLease sets the first byte of a read-only mapping, which gets its page beside a silent holder.
+func storeWithoutLease(t *testing.T, memory []byte, value byte) {
+	_, err := load(memory, 0)
+	check(t, errors.Join(err, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE)))
+	memory[0] = value
+}
+
 // beginStore has the kernel set a mapping's first byte. A fault in this process's own code would hold up its collector.
 func beginStore(t *testing.T, memory []byte, value byte) <-chan error {
 	var pipe [2]int
