@@ -135,6 +135,7 @@ type Client struct {
 	waiters   waiters
 
 	allowance uint64 // From the last heartbeat, for the next session.
+	freeShare uint64 // The free space, divided among all sessions.
 
 	spaceKnown signal // A heartbeat has set space.
 

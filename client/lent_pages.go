@@ -183,20 +183,11 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct
 
 // awaitLeaseUntilLocked is awaitLeaseLocked that also ends, with no error, at a deadline that is not zero or when a channel is closed.
 func (f *File) awaitLeaseUntilLocked(ctx context.Context, deadline time.Time, end <-chan struct{}) error {
-	waiting, cancel := context.WithCancel(ctx)
+	waiting, cancel := until(ctx, end)
 	defer cancel()
-	var late <-chan time.Time
 	if !deadline.IsZero() {
-		late = time.After(time.Until(deadline))
+		defer time.AfterFunc(time.Until(deadline), cancel).Stop()
 	}
-	go func() {
-		defer cancel()
-		select {
-		case <-late:
-		case <-end:
-		case <-waiting.Done():
-		}
-	}()
 	err := f.client.awaitLeaseLocked(waiting, f.client.session, f.inode)
 	if waiting.Err() != nil {
 		return interrupted(ctx)

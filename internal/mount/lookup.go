@@ -45,6 +45,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		err = r.checkInherited(ctx, name, attr.Node)
 	}
 	if err == nil {
+		err = r.precedeUnseenTruncation(attr.Node)
+	}
+	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
 	}

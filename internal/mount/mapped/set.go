@@ -54,6 +54,8 @@ type Change struct {
 	Blocks *File
 	// SyncRest, if set, is Inode.Sync for those of that file's pages that are not held up.
 	SyncRest func()
+	// Only, if set, leaves out all other files.
+	Only *File
 	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
 	SkipsOtherWriters bool
 	// FailsAtOtherWriter ends the wait with ErrOtherWriter at such a file.
@@ -102,7 +104,7 @@ func (s *Set) all() []*member {
 
 // Await returns once the mapped writes that came before a change are in the client's log, or ctx has ended.
 func (s *Set) Await(ctx context.Context, change Change) error {
-	todo := s.all()
+	todo := slices.DeleteFunc(s.all(), func(m *member) bool { return change.Only != nil && m.file != change.Only })
 	if len(todo) == 0 {
 		return nil
 	}

@@ -118,7 +118,9 @@ func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 	}{
 		"by an earlier mapped write": {early: func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }},
 		"by a lock": {late: func(t *testing.T, file *os.File, memory []byte) {
+			check(t, unix.Mprotect(memory, unix.PROT_READ))
 			wantLoad(t, memory, 0, '.')
+			check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
 			check(t, byFlock(unix.LOCK_EX)(open(t, file.Name()+".lock", os.O_CREATE|os.O_RDWR)))
 		}},
 	} {

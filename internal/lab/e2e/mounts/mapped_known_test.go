@@ -27,38 +27,36 @@ func TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	})
 }
 
-func TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile(t *testing.T) {
+func TestATruncationThatKeepsTheSizeFollowsMappedWritesToItsOwnFile(t *testing.T) {
 	known.RacyBug(t, "mount-mapped-store-missing-before-done", func(t *testing.T) {
-		playInContainers(t, scenario{"truncate", testTruncationByPath})
+		playAll(t, scenario{"ftruncate", func(t *testing.T, d dirs) {
+			write(t, d.a+"/frame", ".")
+			check(t, os.Chtimes(d.a+"/frame", time.Time{}, time.Unix(1, 0)))
+			file := open(t, d.a+"/frame", os.O_RDWR)
+			mapShared(t, file, page)[0] = 'x'
+			check(t, file.Truncate(1))
+			labtest.Eventually(t, 10*time.Second, func() error {
+				if info, err := os.Stat(d.b + "/frame"); err != nil || info.ModTime().Unix() == 1 {
+					return errors.Join(err, errors.New("the mtime is the old one"))
+				}
+				return nil
+			})
+			wantFile(t, d.b+"/frame", "x")
+		}})
 	})
 }
 
-const largeMapper = `
-import mmap, os, sys
-memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
-memory[::4096] = b"x" * (len(memory) // 4096)
-print(flush=True)
-input()
-`
-
-func TestAMapperCanBeKilledDuringAnOutage(t *testing.T) {
+func TestAMapperCanBeKilledOnAFullCluster(t *testing.T) {
 	known.RacyBug(t, "killed-mapper-waits-for-the-servers", func(t *testing.T) {
-		labtest.NeedTool(t, "python3")
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-		path := cluster.MountPath(0) + "/cache"
-		write(t, path, "")
-		check(t, os.Truncate(path, 300<<20))
-		mapper := exec.Command("python3", "-c", largeMapper, path)
-		_, err := mapper.StdinPipe()
-		answers, answersErr := mapper.StdoutPipe()
-		check(t, errors.Join(err, answersErr, mapper.Start()))
-		_, err = answers.Read(make([]byte, 1))
-		check(t, err)
-		for _, store := range cluster.Nodes(local.Store) {
-			check(t, cluster.Pause(store))
-			defer cluster.Resume(store)
-		}
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, StoreCapacity: 64 << 20})
+		top := cluster.MountPath(0)
+		write(t, cluster.MountPath(1)+"/texture", random(4<<20))
+		check(t, os.Mkdir(cluster.MountPath(1)+"/.snap/s", 0o755))
+		mapper := startLargeMapper(t, top+"/cache", 300<<20)
+		defer fenceAll(t, cluster)
 		check(t, mapper.Process.Kill())
+		time.Sleep(3 * time.Second) // The stores fill up.
+		within(t, 5*time.Second, "a read of another file", func() error { _, err := os.ReadFile(top + "/.snap/s/texture"); return err })
 		within(t, 5*time.Second, "the exit", func() error { _ = mapper.Wait(); return nil })
 	})
 }
