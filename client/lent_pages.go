@@ -31,6 +31,8 @@ const (
 	// reclaimLimit gives the lease up in spite of pages, long before the shard would fence this client for
 	// keeping it. It counts only the time that the shard does.
 	reclaimLimit = 10 * time.Second
+	// slowReclaimLimit is how long a reclaim blames its link. The log needs the rest of the time that the shard allows for that.
+	slowReclaimLimit = 10 * time.Minute
 )
 
 // ErrGaveWay says that a fill has done nothing, and may begin again.
@@ -49,8 +51,9 @@ type lentPages struct {
 // reclaim is the effort to get them back, before one lease is given up.
 type reclaim struct {
 	running bool
-	closed  bool // Fills wait for the next lease.
-	waived  bool // The lease goes in spite of pages.
+	began   time.Time // Zero unless it is running.
+	closed  bool      // Fills wait for the next lease.
+	waived  bool      // The lease goes in spite of pages.
 }
 
 // OnReclaim names a function that writes back a file's mapped pages, and drops them. It must not wait for the
@@ -298,7 +301,7 @@ func (c *Client) hasPagesBackLocked(n *inode) bool {
 	case !n.lent.any || r.waived:
 		return true
 	}
-	r.running = true
+	r.running, r.began = true, time.Now()
 	s := c.session
 	ctx, cancel := context.WithCancel(s.ctx)
 	c.spawn(func() {
@@ -315,6 +318,11 @@ func (c *Client) hasPagesBackLocked(n *inode) bool {
 		}
 	})
 	return false
+}
+
+// awaitsWriteBacks reports whether a reclaim could be held up by a slow link.
+func (n *inode) awaitsWriteBacks() bool {
+	return n.writeBacks > 0 && time.Since(n.lease.reclaim.began) < slowReclaimLimit
 }
 
 // reclaimPages takes Client.mu. The lease stays meanwhile, unless the session ends.
@@ -335,6 +343,7 @@ func (c *Client) reclaimPages(ctx context.Context, s *session, n *inode) {
 	}
 	if !s.ended {
 		n.lease.reclaim.running, n.lease.reclaim.waived = false, n.lease.reclaim.waived || ctx.Err() != nil
+		n.lease.reclaim.began = time.Time{}
 		c.reviewLocked(n)
 		n.changed.raise()
 	}

@@ -42,7 +42,7 @@ func (c *Client) countWriteBacksLocked(s *session, more int) {
 	c.spawn(func() {
 		for watched := true; watched && wire.Sleep(s.ctx, stallTime/4) == nil; {
 			c.mu.Lock()
-			if watched = o.waiting > 0; watched && o.limit == 0 && time.Since(o.moved) >= stallTime && !c.stores.Sending() {
+			if watched = o.waiting > 0; watched && o.limit == 0 && time.Since(o.moved) >= stallTime && !c.stores.Carrying() {
 				c.grantOverdraftLocked(s)
 			}
 			o.watched = watched

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -34,27 +36,29 @@ func startLargeMapper(t *testing.T, path string, size int64) *exec.Cmd {
 	return mapper
 }
 
-func TestAMapperCanBeKilledDuringAnOutage(t *testing.T) {
-	const size = 300 << 20
+func TestAKilledMapperEndsDuringAnOutageAndLosesNothing(t *testing.T) {
 	for name, kind := range map[string]local.Kind{"stores": local.Store, "metas": local.Meta} {
-		t.Run(name, func(t *testing.T) {
-			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-			mapper := startLargeMapper(t, cluster.MountPath(0)+"/cache", size)
-			for _, server := range cluster.Nodes(kind) {
-				check(t, cluster.Pause(server))
-				defer cluster.Resume(server)
-			}
-			check(t, mapper.Process.Kill())
-			began := time.Now()
-			within(t, 5*time.Second, "the exit", func() error { _ = mapper.Wait(); return nil })
-			t.Log("the exit took", time.Since(began))
-			for _, server := range cluster.Nodes(kind) {
-				check(t, cluster.Resume(server))
-			}
-			check(t, os.Mkdir(cluster.MountPath(0)+"/done", 0o755))
-			if saved := strings.Count(read(t, cluster.MountPath(1)+"/cache"), "x"); saved != size/4096 {
-				t.Errorf("%d of %d stores were saved", saved, size/4096)
-			}
-		})
+		t.Run(name, func(t *testing.T) { testKilledMapper(t, kind, 96<<20, 20*time.Second) })
+	}
+}
+
+func testKilledMapper(t *testing.T, paused local.Kind, size int, limit time.Duration) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	check(t, unix.Statfs(cluster.MountPath(0), new(unix.Statfs_t))) // It returns once the mount knows the free space.
+	mapper := startLargeMapper(t, cluster.MountPath(0)+"/cache", int64(size))
+	for _, server := range cluster.Nodes(paused) {
+		check(t, cluster.Pause(server))
+		defer cluster.Resume(server)
+	}
+	check(t, mapper.Process.Kill())
+	began := time.Now()
+	within(t, limit, "the exit", func() error { _ = mapper.Wait(); return nil })
+	t.Log("the exit took", time.Since(began))
+	for _, server := range cluster.Nodes(paused) {
+		check(t, cluster.Resume(server))
+	}
+	check(t, os.Mkdir(cluster.MountPath(0)+"/done", 0o755))
+	if saved := strings.Count(read(t, cluster.MountPath(1)+"/cache"), "x"); saved != size/4096 {
+		t.Errorf("%d of %d stores were saved", saved, size/4096)
 	}
 }

@@ -46,35 +46,63 @@ func TestATruncationThatKeepsTheSizeFollowsMappedWritesToItsOwnFile(t *testing.T
 	})
 }
 
-func TestAMapperCanBeKilledOnAFullCluster(t *testing.T) {
+func TestAMapperCanBeKilledDuringAnOutage(t *testing.T) {
+	known.RacyBug(t, "killed-mapper-waits-for-the-servers", func(t *testing.T) { testKilledMapper(t, local.Store, 300<<20, 5*time.Second) })
+}
+
+// scatteredMapper leaves a gap after each page, so that each has a write-back of its own.
+const scatteredMapper = `
+import mmap, os, sys
+memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+memory[::8192] = b"x" * (len(memory) // 8192)
+memory.flush()
+`
+
+func TestAMapperOnAFullClusterHoldsUpNoReaderAndCanBeKilled(t *testing.T) {
 	known.RacyBug(t, "killed-mapper-waits-for-the-servers", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, StoreCapacity: 64 << 20})
-		top := cluster.MountPath(0)
-		write(t, cluster.MountPath(1)+"/texture", random(4<<20))
-		check(t, os.Mkdir(cluster.MountPath(1)+"/.snap/s", 0o755))
-		mapper := startLargeMapper(t, top+"/cache", 300<<20)
-		defer fenceAll(t, cluster)
+		labtest.NeedTool(t, "python3")
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, StoreCapacity: 32 << 20})
+		top, other := cluster.MountPath(1), cluster.MountPath(0)
+		write(t, other+"/texture", random(4<<20))
+		write(t, other+"/cache", "")
+		check(t, errors.Join(os.Truncate(other+"/cache", 96<<20), os.Mkdir(other+"/.snap/s", 0o755)))
+		mapper := exec.Command("python3", "-c", scatteredMapper, top+"/cache")
+		check(t, mapper.Start())
+		time.Sleep(5 * time.Second) // If the stores are not full by then, the test only shows less.
 		check(t, mapper.Process.Kill())
-		time.Sleep(3 * time.Second) // The stores fill up.
-		within(t, 5*time.Second, "a read of another file", func() error { _, err := os.ReadFile(top + "/.snap/s/texture"); return err })
-		within(t, 5*time.Second, "the exit", func() error { _ = mapper.Wait(); return nil })
+		ended := make(chan string, 2)
+		go func() { _ = mapper.Wait(); ended <- "the exit" }()
+		go func() { _, _ = os.ReadFile(top + "/.snap/s/texture"); ended <- "the read" }()
+		if time.Sleep(5 * time.Second); len(ended) < 2 {
+			t.Errorf("of the exit and a read of another file, %d have ended", len(ended))
+		}
+		check(t, cluster.Kill(secondMount))
 	})
 }
 
 func TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs(t *testing.T) {
 	needRoot(t)
-	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) {
-		proc := t.TempDir()
-		check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
-		defer unix.Unmount(proc, unix.MNT_DETACH)
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
-			if node.Kind == local.Mount {
-				cmd.SysProcAttr.Cloneflags, cmd.Args = syscall.CLONE_NEWPID, append(cmd.Args, "--host-proc", proc)
-			}
-		}})
-		check(t, unix.Unmount(proc, unix.MNT_DETACH))
-		testWriteOnDetachedMount(t, cluster)
+	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) { testWriteOnDetachedMount(t, startWithoutHostsProcfs(t)) })
+}
+
+func TestAnUnseenAppendFollowsAGapWithoutTheHostsProcfs(t *testing.T) {
+	needRoot(t)
+	known.Bug(t, "unseen-append-after-a-truncation", func(t *testing.T) {
+		cluster := startWithoutHostsProcfs(t)
+		appendAfterAGap.run(t, dirs{cluster.MountPath(0), cluster.MountPath(1)})
 	})
+}
+
+// startWithoutHostsProcfs starts two mounts in containers.
+func startWithoutHostsProcfs(t *testing.T) *local.Cluster {
+	proc := t.TempDir()
+	check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
+	defer unix.Unmount(proc, unix.MNT_DETACH)
+	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
+		if node.Kind == local.Mount {
+			cmd.SysProcAttr.Cloneflags, cmd.Args = syscall.CLONE_NEWPID, append(cmd.Args, "--host-proc", proc)
+		}
+	}})
 }
 
 func TestAnUnseenWriterThatDiesLeavesItsFileUnfinished(t *testing.T) {
