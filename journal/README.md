@@ -574,7 +574,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [One huge empty file stalled a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Fixed |
 | [While the metas are away, SIGTERM does not end a `realmfs pin` that is starting](bug-core-pin-ignores-term-in-an-outage.md) | Fixed |
 | [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Fixed |
-| [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
+| [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Partly fixed |
+| [A load from a file that is mapped for writing waits for an unreachable writer](bug-load-waits-for-an-unreachable-writer.md) | Open |
 | [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Fixed |
 | [With a hung cache disk, `remount` stops the mount and gets it fenced](bug-task-remount-hangs-on-a-hung-cache-disk.md) | Fixed |
 | [After a threaded writer is killed, `remount` is refused](bug-fix-killed-writer-blocks-remount.md) | Fixed |
@@ -763,6 +764,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A reader's mapping can miss this mount's stores](bug-second-inode-of-a-reader.md) | Open |
 | [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
 | [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |
+| [A write can uncover false zeros in a last page that takes over a second to drop](bug-slow-drop-uncovers-false-zeros.md) | Open |
 | [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md) | Fixed |
 | [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Fixed |
 | [The writers of one file waited twice as long for ENOSPC](bug-shared-file-stretches-the-wait-for-room.md) | Fixed |

@@ -10,7 +10,11 @@
 
 **Fix** The marker goes through the writer's own descriptor, which the mount opens in procfs. If it cannot see the writer, it takes any such descriptor from the host's procfs. Stopping the mount would have failed every program that a lazy unmount leaves running.
 
-**What is left to try** A mount that has neither still guesses. It could refuse writes that may have a second piece, but those are all from 256 bytes on. The last page and the permissions could use a caller's descriptor too.
+**What is left** A mount that has neither still guesses. The last page and the permissions could use a caller's descriptor too.
+
+**Why the guess has no fix but refusing** One program writes 1 MiB and sleeps. Another writes 2 MiB, and stalls after the first. The mount gets the same request from both, and then none, and it has no way to the inode's lock or to the thread.
+Now another file is saved. Committing the piece first cuts the second program's write (S5). Leaving it out lets the save overtake the first one's (P2). Waiting may have no end, since the first may be waiting for that save.
+So it would have to refuse every write that may have a second piece, which is all from 256 bytes on.
 
 **Test** `TestAMountThatCannotReachItselfCutsNoWrite` and `TestAMountThatCannotReachItselfCutsNoUnseenWrite`. `TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs` is expected to fail.
 

@@ -141,3 +141,17 @@ func beginLoad(t *testing.T, memory []byte) <-chan error {
 	}()
 	return loaded
 }
+
+func TestAWriteToAMappingThatIsMadeWritableMeanwhileDelaysNoChange(t *testing.T) {
+	known.Bug(t, "change-waits-for-a-mapped-files-writer", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		top := cluster.MountPath(0)
+		write(t, top+"/frame", "..")
+		memory := mapToRead(t, open(t, top+"/frame", os.O_RDWR), page)
+		writeAt(t, open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY), 1, ".")
+		check(t, cluster.Pause(secondMount))
+		defer cluster.Resume(secondMount)
+		storeWithoutLease(t, memory, 'x')
+		within(t, 5*time.Second, "a change", func() error { return os.Mkdir(top+"/done", 0o755) })
+	})
+}
