@@ -1239,3 +1239,34 @@ No second reader has checked these yet.
 | fix-stamped-headers-hide-half-a-take | It now shows the case that is left. frame-history.sh and the property test have the fixed one. The tests of two undone fixes went with them. |
 
 A second reader (a model) found the changes of `TestTopFindsTheBusiestOfACrowd`, of the test of a leftover meta and of two planted bugs as strict as before, by reading. It would also keep the form that stops the other metas.
+
+## The tests of ced2b657 that are gone
+
+| Test | Its successor |
+|---|---|
+| `TestAChangeWaitsForItsUsersFilesAndRootForAll` | `TestAChangeFollowsAnotherUsersMappedWrites`, `TestAChangeWaitsForAFileUntilItIsClosed` |
+| `TestAMappingOfAStuckClientThatMeetsARollbackGetsESTALE` | `TestAMappingOfAStuckClientWritesIntoNoRollback` |
+| `TestARecoveryThatForgetsStripesWhileAStoreIsLost` | `TestParityMakesUpForALostStoreThoughARecoveryForgetsItsStripes`, `TestFsckNamesWhatForgottenStripesHaveTooLittleParityFor` |
+| `TestASilentStoreDoesNotSpeakForLackOfRoom` | `TestAStoreThatNobodyCanCallDoesNotSpeakForLackOfRoom` |
+| `TestReadLeasesAreTakenOnlyWhereClocksRunThroughAPause` | `TestReadLeasesAreTakenOnlyAtTheOperatorsWord` |
+| `TestAPassThatARollbackRemovedIsNotMissedLater` | Cases of the verdict's property test |
+| The seven `TestKernelCache…`, the six of package `kernelcache`, `TestP2TheRenameOfAKeptNameFollowsEarlierWrites` and `TestALoanIsRecalledBeforeItBecomesFalse` | They went with `--kernel-cache`. `TestTheKernelAsksForEveryLiveNameWhateverTheOptions` shows that the option keeps no name. |
+
+The rig of `torture` changed with the system, and in no limit, timing or seed:
+
+- The check's run with `--kernel-cache` keeps its load and rounds without the option.
+- With over five metas it asks for crews of three, as it had, since some rounds need several crews.
+- Its operator accepts a recovery with `--expire-backups`, which is what accepting used to do unasked.
+- The names of two faults come from constants that the judge shares, and one loop of assertions became `wantChecked`.
+
+## Checks that excused too much
+
+Each of these only adds a demand.
+
+| Weakness | Now |
+|---|---|
+| Surplus bytes could hide a copy that a refilled store lacked. | `fsck` must pass right after the first "healthy". |
+| The tests of a lag of 1 s waited for 20 or 30 s. | Two changes in a row must also show after exactly 1 s, within eight tries. |
+| Nothing checked that `--disk-cache` flips a bit. | A run that flips none is broken. |
+| No test guarded the refusal of a former occupant's batches. | `TestR15ABatchOfAFormerTenureIsRefused`, which fails without it. |
+| The witness of `TestLeases` reads through the code that it checks. | Each of its listings and reads must ask a shard. |

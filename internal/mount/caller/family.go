@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,9 +13,10 @@ import (
 // maxStrangers bounds the processes that a Family remembers not to have the file open, each of which takes a descriptor.
 const maxStrangers = 128
 
+// mappersLimit ends the wait for a process that keeps its memory locked, since that may be waiting for this very mount.
 const mappersLimit = 2 * time.Second
 
-// Family is the processes that had a file open, or else mapped, at some moment, and their descendants. An orphan has no ancestor to show
+// Family is the processes that had a file open or mapped at some moment, and their descendants. An orphan has no ancestor to show
 // that. It is known by a descriptor of the file, or by being left in a member's session. A Family is not safe for concurrent use.
 type Family struct {
 	procfs, self  string
@@ -24,7 +26,7 @@ type Family struct {
 	members, strangers map[uint32]*os.Root
 	elders             map[uint32]*os.Root // The first members' ancestors, which may be orphans in their sessions too.
 	sessions           []uint32
-	mayBeAll           bool // Its first members could not be found.
+	lateMappers        chan []string // Until it has given those, anybody may be a member.
 }
 
 // FamilyOf sends no file system a request, and neither do a Family's methods.
@@ -33,10 +35,23 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 	f.members, f.strangers, f.elders = map[uint32]*os.Root{}, map[uint32]*os.Root{}, map[uint32]*os.Root{}
 	f.self, _ = os.Readlink(f.procfs + "/self")
 	dirs, _ := filepath.Glob(f.procfs + "/[0-9]*") // Without any, the family is empty.
-	holders := slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool { return !f.isOpenIn(Thread(dir)) })
-	if len(holders) == 0 {
-		holders, f.mayBeAll = f.mappersAmong(dirs)
+	f.found(slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool { return !f.isOpenIn(Thread(dir)) }))
+	mappers := make(chan []string, 1)
+	go func() {
+		mappers <- slices.DeleteFunc(dirs, func(dir string) bool {
+			return filepath.Base(dir) == f.self || len(mappingsOf(livingIn(dir), device, inode)) == 0
+		})
+	}()
+	select {
+	case dirs := <-mappers:
+		f.found(dirs)
+	case <-time.After(mappersLimit):
+		f.lateMappers = mappers
 	}
+	return f
+}
+
+func (f *Family) found(holders []string) {
 	for _, dir := range holders {
 		if line := f.lineOf(Thread(dir)); len(line) > 0 {
 			f.note(f.members, line[0].id)
@@ -46,23 +61,17 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 			}
 		}
 	}
-	return f
 }
 
-// mappersAmong gives up on a process that keeps its memory locked, since that may be waiting for this very mount.
-func (f *Family) mappersAmong(dirs []string) (mappers []string, gaveUp bool) {
-	found := make(chan []string, 1)
-	go func() {
-		found <- slices.DeleteFunc(dirs, func(dir string) bool {
-			return filepath.Base(dir) == f.self || len(mappingsOf(dir, f.device, f.inode)) == 0
-		})
-	}()
-	select {
-	case mappers = <-found:
-		return mappers, false
-	case <-time.After(mappersLimit):
-		return nil, true
+// livingIn returns a process's directory, or that of another thread if the first has ended.
+func livingIn(process string) string {
+	if _, err := os.Readlink(process + "/cwd"); errors.Is(err, os.ErrNotExist) {
+		threads, _ := filepath.Glob(process + "/task/*") // It may have gone.
+		if i := slices.IndexFunc(threads, func(t string) bool { return filepath.Base(t) != filepath.Base(process) }); i >= 0 {
+			return threads[i]
+		}
 	}
+	return process
 }
 
 // Has reports whether a thread's process may be in the family.
@@ -70,8 +79,13 @@ func (f *Family) Has(thread Thread) bool {
 	line := f.lineOf(thread)
 	if len(line) == 0 || strconv.Itoa(int(line[0].id)) == f.self {
 		return false
-	} else if f.mayBeAll {
-		return true
+	}
+	if f.lateMappers != nil {
+		if len(f.lateMappers) == 0 {
+			return true
+		}
+		f.found(<-f.lateMappers)
+		f.lateMappers = nil
 	}
 	var parent process
 	for _, p := range slices.Backward(line) {
@@ -125,7 +139,7 @@ func (f *Family) lineOf(thread Thread) (line []process) {
 func (f *Family) dirOf(id uint32) Thread { return Thread(f.procfs + "/" + strconv.Itoa(int(id))) }
 
 func (f *Family) isOpenIn(dir Thread) bool {
-	links, _ := filepath.Glob(string(dir) + "/fd/*") // The process may have gone.
+	links, _ := filepath.Glob(livingIn(string(dir)) + "/fd/*") // The process may have gone.
 	return filepath.Base(string(dir)) != f.self && slices.ContainsFunc(links, func(link string) bool { return leadsTo(link, f.device, f.inode) })
 }
 

@@ -353,3 +353,9 @@ func TestANewReaderOfAMappedFileWaitsForNoUnreachableWriter(t *testing.T) {
 	defer cluster.Resume(secondMount)
 	within(t, 20*time.Second, "the read", func() error { _, err := os.ReadFile(mine); return err })
 }
+
+func needDirectReads(t *testing.T) {
+	if isLinuxBefore(t, 6, 6) {
+		t.Skip("this kernel reads through its cache, as TestCachedReadsOfShrinkingFiles does")
+	}
+}

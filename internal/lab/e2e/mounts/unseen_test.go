@@ -90,6 +90,10 @@ func TestAResetLetsNoProgramGoOnWhoseMappingKeptItsLock(t *testing.T) {
 	file := open(t, dir+"/db", os.O_RDONLY)
 	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ, syscall.MAP_SHARED)
 	check(t, errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_EX), file.Close()))
+	reader := exec.CommandContext(t.Context(), "sleep", "300")
+	reader.ExtraFiles = []*os.File{open(t, dir+"/db", os.O_RDONLY)}
+	check(t, errors.Join(reader.Start(), reader.ExtraFiles[0].Close()))
+	defer func() { _, _ = reader.Process.Kill(), reader.Wait() }()
 	fenceAndReset(t, cluster)
 	err = os.Mkdir(dir+"/unlocked", 0o755)
 	check(t, syscall.Munmap(mapping))
