@@ -2720,7 +2720,7 @@ type FileChange struct {
 	Rewrites       bool  `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
 	Amends         bool  `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // So far, its handle has changed or added no more than a header's worth.
 	Patches        bool  `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // Only in logs from before more_patches. It sets patched_index.
-	MorePatches    int32 `protobuf:"zigzag32,882,opt,name=more_patches,json=morePatches,proto3" json:"more_patches,omitempty"`        // Its handles that have become patches, less those that have turned out to be none. See Inode.patches.
+	MorePatches    int32 `protobuf:"varint,882,opt,name=more_patches,json=morePatches,proto3" json:"more_patches,omitempty"`          // Its handles that have become patches, less those that have turned out to be none. See Inode.patches.
 	KeepsAbandoned bool  `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -5846,7 +5846,7 @@ const file_shard_proto_rawDesc = "" +
 	"\brewrites\x18\xf8\x05 \x01(\bR\brewrites\x12\x17\n" +
 	"\x06amends\x18\xf0\x06 \x01(\bR\x06amends\x12\x19\n" +
 	"\apatches\x18\xf1\x06 \x01(\bR\apatches\x12\"\n" +
-	"\fmore_patches\x18\xf2\x06 \x01(\x11R\vmorePatches\x12(\n" +
+	"\fmore_patches\x18\xf2\x06 \x01(\x05R\vmorePatches\x12(\n" +
 	"\x0fkeeps_abandoned\x18\xf9\x05 \x01(\bR\x0ekeepsAbandonedB\x06\n" +
 	"\x04_cut\"*\n" +
 	"\x04Hole\x12\x12\n" +
