@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -90,5 +91,36 @@ func TestThreadsOnSeveralShardsStopExactlyAtAQuotaOnNames(t *testing.T) {
 			}
 			w.uses(shot, 0, limit)
 		}
+	})
+}
+
+func TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota(t *testing.T) {
+	run(t, func(w *world) {
+		const files, size = 6, 1 << 30
+		var moves []func() error
+		for i := range files {
+			from, to := fmt.Sprint("cache", i), fmt.Sprint("shot/", i)
+			w.ok(errors.Join(w.a.FS().MkdirAll(w.ctx, to, 0o755), w.a.FS().WriteFile(w.ctx, from, nil)))
+			w.ok(w.a.FS().SetAttr(w.ctx, from, client.AttrChange{Size: new(uint64(size))}))
+			moves = append(moves, func() error { return []*client.Client{w.a, w.b}[i%2].FS().Rename(w.ctx, from, to+"/cache", 0) })
+		}
+		w.limit("shot", size, 0)
+		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) { // Each is judged before any is carried out.
+			if call.Request.Method == wire.Decide.ID {
+				late := make(chan struct{})
+				time.AfterFunc(20*time.Millisecond, func() { close(late) })
+				fate.HoldRequest = late
+			}
+			return fate
+		})
+		for i, move := range moves {
+			moves[i] = meanwhile(move)
+		}
+		for _, move := range moves {
+			if err := move(); err != nil {
+				w.fails(err, syscall.EDQUOT)
+			}
+		}
+		w.uses("shot", size, files+1)
 	})
 }
