@@ -105,6 +105,8 @@ func TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota(t *testing.T) {
 			moves = append(moves, func() error { return []*client.Client{w.a, w.b}[i%2].FS().Rename(w.ctx, from, to+"/cache", 0) })
 		}
 		w.limit("shot", size, 0)
+		w.ok(w.b.FS().Mkdir(w.ctx, "other", 0o755))
+		time.Sleep(time.Minute) // The files are committed, and their leases given up.
 		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) { // Each is judged before any is carried out.
 			if call.Request.Method == wire.Decide.ID {
 				late := make(chan struct{})
@@ -114,7 +116,7 @@ func TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota(t *testing.T) {
 			return fate
 		})
 		for i, move := range moves {
-			moves[i] = meanwhile(move)
+			moves[i] = background(move)
 		}
 		for _, move := range moves {
 			if err := move(); err != nil {

@@ -71,6 +71,7 @@ func TestAShardThatReturnsJustAfterItsAnswerHasNotLeft(t *testing.T) {
 		asked, noteAsked := context.WithCancel(ctx)
 		defer noteAsked()
 		returned := make(chan struct{})
+		c.dropCalls(wire.DirSizes.ID) // So the unlink itself does not learn of the leaving.
 		must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
 		c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
 			if call.Request.Method == wire.DirSizes.ID && c.isOfSecondCrew(call.To) {
@@ -91,12 +92,29 @@ func TestAShardThatReturnsJustAfterItsAnswerHasNotLeft(t *testing.T) {
 }
 
 func TestASnapshotDoesWithoutAShardThatHasJustLeft(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node := c.Connect("node")
+		fs := node.FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+		if c.waitsForSecondCrew(ctx, node, shot, "review", must) {
+			t.Error("the snapshot waits for a shard that holds nothing of it")
+		}
+	})
+}
+
+func TestASnapshotDoesWithoutAShardThatARollbackHasJustTakenOut(t *testing.T) {
 	known.Bug(t, "meta-snapshot-waits-for-a-shard-it-has-left", func(t *testing.T) {
 		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 			node := c.Connect("node")
 			fs := node.FS()
 			shot, far := dirsOnBothCrews(ctx, fs, must)
-			must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+			dir, err := fs.Resolve(ctx, shot)
+			must(err)
+			empty, err := node.CreateSnapshot(ctx, dir, "empty", client.SnapshotOptions{})
+			must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note")))
+			_, err = node.Rollback(ctx, client.Place{Dir: dir}, empty, client.RestoreOptions{})
+			must(err)
 			if c.waitsForSecondCrew(ctx, node, shot, "review", must) {
 				t.Error("the snapshot waits for a shard that holds nothing of it")
 			}

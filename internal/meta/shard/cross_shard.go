@@ -63,7 +63,11 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		}
 	}
 	if slices.ContainsFunc(done.milestone.GetShards(), func(shard uint32) bool { return realm.Shard(shard) != l.machine.id }) {
-		if _, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, done.milestone); err != nil {
+		milestone := &pb.Milestone{Position: done.milestone.Position, Shards: done.milestone.Shards}
+		if step := request.Steps[0]; step.GetRemove() != nil || step.GetRename() != nil {
+			milestone.Vacated = wire.NamedInodes(step)
+		}
+		if _, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, milestone); err != nil {
 			return nil, err
 		}
 	}

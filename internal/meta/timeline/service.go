@@ -369,6 +369,7 @@ func (l *leader) reach(ctx context.Context, milestone *pb.Milestone) (*pb.Empty,
 	if err := l.awaitShards(ctx, milestone); err != nil {
 		return nil, err
 	}
+	l.findLeaversAt(ctx, milestone)
 	return &pb.Empty{}, l.checkEra(milestone)
 }
 

@@ -1318,6 +1318,7 @@ type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Vacated       []uint64               `protobuf:"varint,900,rep,packed,name=vacated,proto3" json:"vacated,omitempty"` // Only in a shard's Reach: directories that those shards may just have left.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1362,6 +1363,13 @@ func (x *Milestone) GetPosition() uint64 {
 func (x *Milestone) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Milestone) GetVacated() []uint64 {
+	if x != nil {
+		return x.Vacated
 	}
 	return nil
 }
@@ -2237,32 +2245,33 @@ func (x *ShardSighting) GetPoint() *LogPoint {
 }
 
 type TimelineTotals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Forgotten     uint64                 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	Snapshots     uint64                 `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Spread        uint64                 `protobuf:"varint,4,opt,name=spread,proto3" json:"spread,omitempty"`         // Directories that were dealt out to shards in turn.
-	Reshuffled    uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
-	Schedules     uint64                 `protobuf:"varint,50,opt,name=schedules,proto3" json:"schedules,omitempty"`  // The last id given out.
-	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
-	Deeds         uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
-	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
-	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
-	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Forced        uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
-	Reign         uint64                 `protobuf:"fixed64,146,opt,name=reign,proto3" json:"reign,omitempty"`  // These three are as in LogPoint.
-	Index         uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
-	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
-	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
-	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session. Nothing reads it, but all replicas must store the same.
-	Receipts      uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
-	ReceiptsFrom  uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
-	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
-	CountedDir    uint64                 `protobuf:"varint,111,opt,name=counted_dir,json=countedDir,proto3" json:"counted_dir,omitempty"`       // How far the heights of a tree of level.Disk5 have been worked out.
-	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`                                // Unset until the first backup.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LostMovesUntil uint64                 `protobuf:"varint,900,opt,name=lost_moves_until,json=lostMovesUntil,proto3" json:"lost_moves_until,omitempty"` // Before this era, directories may have made moves of which there is no record.
+	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Forgotten      uint64                 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Snapshots      uint64                 `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Spread         uint64                 `protobuf:"varint,4,opt,name=spread,proto3" json:"spread,omitempty"`         // Directories that were dealt out to shards in turn.
+	Reshuffled     uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
+	Schedules      uint64                 `protobuf:"varint,50,opt,name=schedules,proto3" json:"schedules,omitempty"`  // The last id given out.
+	Restores       uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
+	Deeds          uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
+	Frozen         uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
+	Quotas         uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Recovery       *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
+	Reign          uint64                 `protobuf:"fixed64,146,opt,name=reign,proto3" json:"reign,omitempty"`  // These three are as in LogPoint.
+	Index          uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
+	Digest         uint64                 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
+	Witnessed      uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
+	LastSnapshot   uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
+	Unused         bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session. Nothing reads it, but all replicas must store the same.
+	Receipts       uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
+	ReceiptsFrom   uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
+	Level          int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
+	CountedDir     uint64                 `protobuf:"varint,111,opt,name=counted_dir,json=countedDir,proto3" json:"counted_dir,omitempty"`       // How far the heights of a tree of level.Disk5 have been worked out.
+	Backups        *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`                                // Unset until the first backup.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TimelineTotals) Reset() {
@@ -2293,6 +2302,13 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TimelineTotals) GetLostMovesUntil() uint64 {
+	if x != nil {
+		return x.LostMovesUntil
+	}
+	return 0
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -6198,12 +6214,13 @@ func (x *ShardSession_Lane) GetMilestone() *Milestone {
 type RecoveryStep_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`            // Later rollbacks and clones are numbered above this.
-	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                       // The whole of the newest that any group has.
-	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
-	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of, and those found now.
-	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                // The highest that any shard has.
-	Postponed     []uint64               `protobuf:"varint,190,rep,packed,name=postponed,proto3" json:"postponed,omitempty"` // The rollbacks and clones that begin again as the recovery ends.
+	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`                      // Later rollbacks and clones are numbered above this.
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                                 // The whole of the newest that any group has.
+	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`                 // The rollbacks and clones that go on.
+	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"`           // As in ShardStanding: all that any shard knows of, and those found now.
+	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                          // The highest that any shard has.
+	Postponed     []uint64               `protobuf:"varint,190,rep,packed,name=postponed,proto3" json:"postponed,omitempty"`           // The rollbacks and clones that begin again as the recovery ends.
+	LostMoves     bool                   `protobuf:"varint,900,opt,name=lost_moves,json=lostMoves,proto3" json:"lost_moves,omitempty"` // Some shard may have applied events that the timeline lacks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6285,6 +6302,13 @@ func (x *RecoveryStep_Begin) GetPostponed() []uint64 {
 		return x.Postponed
 	}
 	return nil
+}
+
+func (x *RecoveryStep_Begin) GetLostMoves() bool {
+	if x != nil {
+		return x.LostMoves
+	}
+	return false
 }
 
 // Stopped lists some of the rollbacks and clones that do not go on, and may be half done. It comes before Begin.
@@ -6537,10 +6561,11 @@ const file_meta_proto_rawDesc = "" +
 	"\adecided\x18\x02 \x03(\v2\x10.realmfs.AttemptR\adecided\x12\x1f\n" +
 	"\n" +
 	"credential\x18\x9a\x03 \x01(\x06R\n" +
-	"credential\"?\n" +
+	"credential\"Z\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"7\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x19\n" +
+	"\avacated\x18\x84\a \x03(\x04R\avacated\"7\n" +
 	"\fAlertRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"(\n" +
 	"\x10ImpendingRequest\x12\x14\n" +
@@ -6603,8 +6628,9 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xb5\x05\n" +
-	"\x0eTimelineTotals\x12\x1a\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xe0\x05\n" +
+	"\x0eTimelineTotals\x12)\n" +
+	"\x10lost_moves_until\x18\x84\a \x01(\x04R\x0elostMovesUntil\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
 	"\tsnapshots\x18\x03 \x01(\x04R\tsnapshots\x12\x16\n" +
@@ -6794,7 +6820,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xd8\a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xf8\a\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -6808,7 +6834,7 @@ const file_meta_proto_rawDesc = "" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
 	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x12\"\n" +
 	"\fkeep_backups\x18\xe0\x03 \x01(\bR\vkeepBackups\x12\"\n" +
-	"\fforget_taken\x18\xc8\x06 \x01(\bR\vforgetTaken\x1a\xd1\x01\n" +
+	"\fforget_taken\x18\xc8\x06 \x01(\bR\vforgetTaken\x1a\xf1\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
@@ -6816,7 +6842,9 @@ const file_meta_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x03(\x04R\aresumed\x12\x1d\n" +
 	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1d\n" +
-	"\tpostponed\x18\xbe\x01 \x03(\x04R\tpostponedJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
+	"\tpostponed\x18\xbe\x01 \x03(\x04R\tpostponed\x12\x1e\n" +
+	"\n" +
+	"lost_moves\x18\x84\a \x01(\bR\tlostMovesJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
 	"\aStopped\x12-\n" +
 	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x9b\x01\n" +
 	"\bSetAside\x12\x17\n" +
