@@ -169,7 +169,7 @@ func (l *leader) commitLeaving(ctx context.Context, leaving *pb.TimelineCommand_
 // findLeaversAt asks the shards that have just applied a change, apart from those that go down only with the timeline.
 // A caller is waiting, so it leaves a shard that is slow, or is adding up its sizes, to the next pass.
 func (l *leader) findLeaversAt(ctx context.Context, change *pb.Milestone) {
-	if len(change.Vacated) == 0 || !l.isAtLevelThree() {
+	if len(change.GetVacated()) == 0 || !l.isAtLevelThree() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, tick)
