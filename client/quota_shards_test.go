@@ -96,19 +96,18 @@ func TestThreadsOnSeveralShardsStopExactlyAtAQuotaOnNames(t *testing.T) {
 
 func TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota(t *testing.T) {
 	run(t, func(w *world) {
-		const files, size = 6, 1 << 30
+		const size = 1 << 30
+		caches, shot := w.twoShards()
 		var moves []func() error
-		for i := range files {
-			from, to := fmt.Sprint("cache", i), fmt.Sprint("shot/", i)
-			w.ok(errors.Join(w.a.FS().MkdirAll(w.ctx, to, 0o755), w.a.FS().WriteFile(w.ctx, from, nil)))
-			w.ok(w.a.FS().SetAttr(w.ctx, from, client.AttrChange{Size: new(uint64(size))}))
-			moves = append(moves, func() error { return []*client.Client{w.a, w.b}[i%2].FS().Rename(w.ctx, from, to+"/cache", 0) })
+		for i, mount := range []*client.Client{w.a, w.b} {
+			from, to := fmt.Sprint(caches, "/", i), fmt.Sprint(shot, "/", i)
+			w.ok(errors.Join(mount.FS().WriteFile(w.ctx, from, nil), mount.FS().SetAttr(w.ctx, from, client.AttrChange{Size: new(uint64(size))})))
+			moves = append(moves, func() error { return mount.FS().Rename(w.ctx, from, to, 0) })
 		}
-		w.limit("shot", size, 0)
-		w.ok(w.b.FS().Mkdir(w.ctx, "other", 0o755))
+		w.limit(shot, size, 0)
 		time.Sleep(time.Minute) // The files are committed, and their leases given up.
 		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) { // Each is judged before any is carried out.
-			if call.Request.Method == wire.Decide.ID {
+			if call.Request.Method == wire.Prepare.ID {
 				late := make(chan struct{})
 				time.AfterFunc(20*time.Millisecond, func() { close(late) })
 				fate.HoldRequest = late
@@ -123,6 +122,6 @@ func TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota(t *testing.T) {
 				w.fails(err, syscall.EDQUOT)
 			}
 		}
-		w.uses("shot", size, files+1)
+		w.uses(shot, size, 1)
 	})
 }
