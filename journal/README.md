@@ -486,6 +486,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [In a container, `sync` gave an unmapped owner's file to nobody](bug-connector-sync-gives-unmapped-files-to-nobody.md) | Fixed |
 | [The library's `Link` missed a name that was replaced](bug-connector-library-link-misses-a-replaced-name.md) | Fixed |
 | [Beside a backup, deleting files or coding them filled the cluster](bug-upkeep-deleting-fills-a-coded-cluster.md) | Fixed |
+| [After a reset, a program whose mapping had kept its lock went on without it](bug-connector-mapped-lock-holder-passes-a-reset.md) | Fixed |
+| [A dead store that had been replaced could not be removed](bug-upkeep-replaced-store-cannot-be-removed.md) | Fixed |
+| [A full cluster with a dead store could not accept its recovery](bug-upkeep-full-cluster-cannot-accept-or-remove.md) | Fixed |
+| [After a restore with other stores, mounts waited and nothing said why](bug-upkeep-restore-hangs-after-stores-were-replaced.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |
@@ -648,7 +652,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md) | Fixed |
 | [Through Samba, a user deleted others' files from sticky and read-only directories](bug-copy-samba-user-deletes-what-she-may-not.md) | Fixed |
 | [With `realmfs pin --live`, a user changes and deletes files of a read-only volume](bug-access-pin-writes-to-a-read-only-volume.md) | Fixed |
-| [In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in](bug-client-pinned-task-cannot-copy-acls.md) | Open |
+| [In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in](bug-client-pinned-task-cannot-copy-acls.md) | Partly fixed |
 
 | Others | State |
 |---|---|
@@ -715,20 +719,23 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A snapshot that had waited for a shard had saves from after its date](bug-fix2-waiting-snapshot-is-misdated.md) | Fixed |
 | [After a pause of another crew, an undo snapshot blocked its parent's rollback](bug-fix2-moved-undo-blocks-a-rollback.md) | Fixed |
 | [An older pin kept a new one waiting for a shard that had left](bug-fix2-pin-waits-for-a-shard-that-left.md) | Fixed |
+| [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Open |
+| [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Fixed |
+| [With read leases, the top directory and root's descriptors were judged by an old mode](bug-leases-judge-by-an-old-mode.md) | Fixed |
 | [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Fixed |
 | [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Open |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
 | [A moved shot's emptied pass is missed from its new parent](bug-user-moved-shot-hides-an-emptied-pass.md) | Fixed |
 | [A limited mount calls a shot safe whose past it cannot see](bug-user-limited-mount-gives-a-kinder-verdict.md) | Fixed |
 | [A limited mount misses a frame range that is set above its subtree](bug-user-limited-mount-misses-an-inherited-range.md) | Fixed |
-| [Half a second take is safe if it overwrites frames in place](bug-user-frames-overwritten-in-place-mix-nothing.md) | Partly fixed |
-| [On a render node, `--when-complete` leaves an unsafe snapshot under its name](bug-user-render-node-leaves-an-unsafe-snapshot.md) | Open |
+| [Half a second take is safe if it overwrites frames in place](bug-user-frames-overwritten-in-place-mix-nothing.md) | Fixed |
+| [On a render node, `--when-complete` leaves an unsafe snapshot under its name](bug-user-render-node-leaves-an-unsafe-snapshot.md) | Fixed |
 | [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Open |
 | [The console cannot judge frames that each have a directory](bug-user-console-cannot-judge-frame-directories.md) | Fixed |
 | [A killed writer's file is finished if others write too](bug-fix-killed-writer-is-finished.md) | Fixed |
 | [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Open |
 | [A finished shot such as `1001/beauty.1001.exr` is never safe](bug-fix-numbered-frames-in-their-own-directories-are-refused.md) | Fixed |
-| [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Partly fixed |
+| [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Fixed |
 | [A first take is mixed if its frames are reopened and patched](bug-fix-patched-first-take-is-mixed.md) | Fixed |
 | [Frames that are saved twice are mixed, and a copy gets another verdict](bug-fix-order-of-predecessors-misjudges-takes.md) | Fixed |
 | [A killed writer's frame stays unfinished after a whole retry](bug-fix-retried-frame-stays-unfinished.md) | Fixed |
@@ -795,6 +802,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Partly fixed |
+| [A task that read in its renamed live directory unmounted what others had there](bug-connector-displaced-task-unmounts-for-everybody.md) | Fixed |
+| [On a container's mount, a bystander made reads fail in a removed directory](bug-connector-bystander-fails-reads-in-a-removed-directory.md) | Fixed |
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Partly fixed |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Fixed |
