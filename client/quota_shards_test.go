@@ -105,7 +105,7 @@ func TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota(t *testing.T) {
 			moves = append(moves, func() error { return mount.FS().Rename(w.ctx, from, to, 0) })
 		}
 		w.limit(shot, size, 0)
-		time.Sleep(time.Minute) // The files are committed, and their leases given up.
+		time.Sleep(time.Minute)                                   // The files are committed, and their leases given up.
 		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) { // Each is judged before any is carried out.
 			if call.Request.Method == wire.Prepare.ID {
 				late := make(chan struct{})

@@ -121,6 +121,8 @@ type store struct {
 
 	// What callers wait in line for: see docs/resource-limits.md.
 	reads, heavyWrites, baseFetches, rosterLookups, rebuilds *turns
+
+	decoded decodedBases
 	// Repair and coding have flows of their own, so that they never wait for room behind what callers have asked for.
 	repairDownloads, codingDownloads, callerDownloads wire.Flow
 
