@@ -98,7 +98,6 @@ func (r *RecoveryReport) Changes() string {
 		r.RemovedNames, mend.FoundPrefix, r.FoundInodes, r.DeletedSnapshots, r.StoppedRestores)
 }
 
-
 func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 	if status.Recovery.GetStage() == pb.Recovery_OVER && status.RecoveryAwaits != "" {
 		s.Ill(Trouble{
