@@ -8,6 +8,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // A marker ends a run (runs.go). The mount removes an extended attribute that no file has, through a
@@ -140,27 +141,29 @@ func (c *run) startByProcfs() (start uint64, found bool) {
 	return call.Offset, found
 }
 
-// AwaitsSource implements writelog.Sourced. Where procfs does not show the call, a marker that cannot pass it has to tell.
-func (c *run) AwaitsSource() (awaits bool) {
+// AwaitsSource implements writelog.Sourced. Where procfs does not show the call, it guesses from a marker that cannot pass.
+func (c *run) AwaitsSource(file realm.Ino, mayGuess bool) bool {
 	var end uint64
-	var askProcfs bool
+	var hasStalled, askProcfs bool
 	isBetweenPieces := func() bool { return c.node.runs.current == c && c.inFlight == 0 }
 	c.locked(func() {
 		m, patience := &c.marker, surelyStalledAfter
 		if c.expectsPieceLocked() {
 			patience = stalledAfter
 		}
-		awaits = isBetweenPieces() && !m.sent.IsZero() && min(time.Since(m.sent), time.Since(c.answered)) >= patience
-		end, askProcfs = c.end, isBetweenPieces() && !awaits && caller.IsVisible(c.thread) && !m.glancing
+		hasStalled = isBetweenPieces() && !m.sent.IsZero() && min(time.Since(m.sent), time.Since(c.answered)) >= patience
+		end, askProcfs = c.end, isBetweenPieces() && caller.IsVisible(c.thread) && !m.glancing
 		m.glancing = m.glancing || askProcfs
 	})
-	if !askProcfs {
-		return awaits
+	awaits := hasStalled && mayGuess
+	if askProcfs {
+		if seen, known := within(glanceLimit, func() (bool, bool) {
+			defer c.locked(func() { c.marker.glancing = false })
+			return caller.WritesFromMapping(c.thread, c.fs.kernel.Number(), inodeNumber(c.node.ID), inodeNumber(client.Node{Ino: uint64(file)}))
+		}); known {
+			awaits = seen
+		}
 	}
-	call, isWrite := within(glanceLimit, func() (caller.Write, bool) {
-		defer c.locked(func() { c.marker.glancing = false })
-		return caller.CurrentWrite(c.thread)
-	})
-	c.locked(func() { awaits = isWrite && call.Inode == inodeNumber(c.node.ID) && isBetweenPieces() && c.end == end })
+	c.locked(func() { awaits = awaits && isBetweenPieces() && c.end == end })
 	return awaits
 }

@@ -128,10 +128,14 @@ func sharedMappings(thread uint32, from, to uint64) (found []mapQuery) {
 	return found
 }
 
-// parseSharedMappings reads the format of proc_pid_maps(5).
-func parseSharedMappings(text string, from, to uint64) (found []mapQuery) {
+func parseSharedMappings(text string, from, to uint64) []mapQuery {
+	return parseMappings(text, from, to, func(rights string) bool { return rights[1] == 'w' && rights[3] == 's' })
+}
+
+// parseMappings reads the format of proc_pid_maps(5).
+func parseMappings(text string, from, to uint64, isWanted func(rights string) bool) (found []mapQuery) {
 	for line := range strings.Lines(text) {
-		if _, rest, _ := strings.Cut(line, " "); len(rest) < 4 || rest[1] != 'w' || rest[3] != 's' {
+		if _, rest, _ := strings.Cut(line, " "); len(rest) < 4 || !isWanted(rest[:4]) {
 			continue
 		}
 		var m mapQuery

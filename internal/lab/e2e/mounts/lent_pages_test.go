@@ -353,3 +353,30 @@ func TestANewReaderOfAMappedFileWaitsForNoUnreachableWriter(t *testing.T) {
 	defer cluster.Resume(secondMount)
 	within(t, 20*time.Second, "the read", func() error { _, err := os.ReadFile(mine); return err })
 }
+
+// Each mount's write keeps the lease that a page fault on the other awaits, but neither write needs that page.
+func TestCrossedPlainWritesCostNoBystanderItsMappedWrite(t *testing.T) {
+	needProcfs(t)
+	playAll(t, scenario{"stalled", func(t *testing.T, d dirs) { testCrossedPlainWrites(t, d, time.Second) }})
+}
+
+func testCrossedPlainWrites(t *testing.T, d dirs, stall time.Duration) {
+	write(t, d.a+"/f", "..")
+	write(t, d.b+"/g", "..")
+	f, g := mapShared(t, open(t, d.a+"/f", os.O_RDWR), page), mapShared(t, open(t, d.b+"/g", os.O_RDWR), page)
+	duringAWrite := func(path string, meanwhile func()) {
+		file := open(t, path, os.O_WRONLY)
+		source, play := stallingWrite(t)
+		play(func() error { _, err := file.WriteAt(source, 1); return err }, func() error { meanwhile(); return nil })
+	}
+	var first, second <-chan error
+	duringAWrite(d.a+"/g", func() {
+		duringAWrite(d.b+"/f", func() {
+			first, second = beginStore(t, f, 'a'), beginStore(t, g, 'b')
+			time.Sleep(stall) // A ring would have been found by now.
+		})
+	})
+	check(t, errors.Join(<-first, <-second, unix.Msync(f, unix.MS_SYNC), unix.Msync(g, unix.MS_SYNC)))
+	wantAt(t, open(t, d.b+"/f", os.O_RDONLY), 0, "ax")
+	wantAt(t, open(t, d.a+"/g", os.O_RDONLY), 0, "bx")
+}

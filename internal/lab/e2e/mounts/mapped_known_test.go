@@ -155,3 +155,9 @@ func TestAWriteToAMappingThatIsMadeWritableMeanwhileDelaysNoChange(t *testing.T)
 		within(t, 5*time.Second, "a change", func() error { return os.Mkdir(top+"/done", 0o755) })
 	})
 }
+
+func TestUnseenWritesThatStallCostNoBystanderItsMappedWrite(t *testing.T) {
+	known.RacyBug(t, "check3-plain-writes-cost-a-bystander-its-mapped-write", func(t *testing.T) {
+		playInContainers(t, scenario{"stalled", func(t *testing.T, d dirs) { testCrossedPlainWrites(t, d, 2500*time.Millisecond) }})
+	})
+}
