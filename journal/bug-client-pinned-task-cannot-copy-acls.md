@@ -1,6 +1,6 @@
 # In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in
 
-**State** Partly fixed.
+**State** Open.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
 
@@ -24,21 +24,15 @@ But under a timer of 100 Hz, 113 and 152 of 5,000 copies on a local disk failed 
 Root's mount could write full maps for that namespace, but its owner can enter it with every capability, and so become any mapped user.
 A second reader (a model) found that this shows only that a fix which keeps the user namespace needs privilege. Root's mount has that, and failing safely has not been tried either.
 
-**Fix: it fails safely** `realmfs pin` now hears, by a seccomp listener, only of the calls that set an attribute with the size of such an ACL. So `ls -l` and copies without ACLs are not touched (`internal/pin/acls.go`).
-If the ACL has hidden ids, and the file is on realmfs:
+**A second attempt failed** We had a listener hear only of the calls that set an attribute with the size of such an ACL. Where the file had an ACL of the same form, `realmfs pin` set it with that one's ids.
+Otherwise it killed the program if the mode alone gave anybody more, since after any error `sed` and `cp` set that mode. An independent tester of the fix (a model) had seven finds, so it was undone:
 
-| The file | Then |
-|---|---|
-| Has an ACL with the same hidden entries, as from a default ACL | `realmfs pin` sets the ACL with that one's ids, and says so once. If the source named others with the very same rights, the copy keeps what a plain `cp` would have given it. |
-| Has none, and the mode alone gives nobody more | The call fails as before, and `realmfs pin` says so once. |
-| Any other | The program is killed, and the task fails. A file without an ACL loses the rights that the wanted one denied to anybody. |
+- An ACL of the same form can name others. `sed -i`, `cp -p` and `realmfs sync` then let a barred user in, and exited with 0. So did a program whose memory could not be read.
+- `realmfs pin` could be led to change a live file behind a pinned or unnamed path.
+- Copies that could let nobody in were killed halfway.
+- Other attributes of that size got EINTR, 74 times in 20,000 under a timer. No task started where `seccomp` is refused.
 
-An error would not do: after any, `sed` and `cp` set the mode alone, and `sed` replaces the original.
+The mount cannot step in, since the kernel refuses the call without asking it, and keeps a pinned source's ACL. Nor can root's mount make the namespace: joining one takes `CAP_SYS_ADMIN`.
+A setuid helper is untried.
 
-**Not chosen** The mount cannot do this, since the kernel refuses the call without asking it, and keeps a pinned source's ACL. Nor can root's mount make the namespace: joining one takes `CAP_SYS_ADMIN`, and a task that the mount started would escape its caller's limits.
-
-**What is left** Such programs work without `pin`. A copy to another file system, by a 32-bit program or `setxattrat`, or under a container runtime's own listener, still loses its ACL.
-
-**Cost** In a user's task, those calls can get EINTR, and ENOSYS after `realmfs pin` has been killed. The task cannot have a seccomp listener of its own.
-
-**Test** `TestAUsersTaskLetsNobodyInByDroppingAnACL`. `TestReproducers/client-pinned-task-cannot-copy-acls` demands that the copies succeed, and is expected to fail.
+**Test** `TestReproducers/client-pinned-task-cannot-copy-acls`, which is expected to fail.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
-	"github.com/realmfs/realmfs/internal/pin/aclwatch"
 	"github.com/realmfs/realmfs/internal/pin/namespace"
 )
 
@@ -64,23 +63,19 @@ func (s *supervisor) run(l *layout, plan namespace.Plan) (syscall.WaitStatus, er
 	}
 	s.catchAll()
 	defer s.close()
-	child, err := namespace.Start(plan)
+	pid, mounts, err := namespace.Start(plan)
 	if err != nil {
 		return 0, err
-	} else if child.Mounts == nil {
-		return s.await(child.Pid), errors.New("the command was not started")
+	} else if mounts == nil {
+		return s.await(pid), errors.New("the command was not started")
 	}
-	guard := &aclGuard{tell: s.tell}
-	if child.ACLs != nil {
-		go aclwatch.Serve(child.ACLs, guard.judge) // It ends with the process.
-	}
-	w := &bindWatch{mounts: child.Mounts, wanted: l.madeUp}
+	w := &bindWatch{mounts: mounts, wanted: l.madeUp}
 	go func() { // It ends with the process.
 		if w.awaitLoss() {
 			s.signals <- os.Kill
 		}
 	}()
-	return s.await(child.Pid), errors.Join(w.check(), guard.check())
+	return s.await(pid), w.check()
 }
 
 // confirm waits for the command's writes, and asks each mount whether the task has failed.

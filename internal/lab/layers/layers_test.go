@@ -55,7 +55,7 @@ var mayImport = map[string][]string{
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/process/workers", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
 	"internal/mount":            {"client", "internal/mount/control", "internal/process/private", "internal/snapshot/frames"},
-	"internal/pin":              {"client", "internal/acl", "internal/mount/control"},
+	"internal/pin":              {"client", "internal/mount/control"},
 	"internal/console":          {"client", "internal/admin", "internal/process/cache", "internal/process/users", "internal/snapshot/frames"},
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},
 	"internal/cli/monitor":      {"client", "internal/meta/replica", "internal/snapshot/mirror"},

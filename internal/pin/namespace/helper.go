@@ -10,42 +10,38 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/realmfs/realmfs/internal/pin/aclwatch"
 )
 
 // helperName is the name under which Start runs the program again.
 const helperName = "realmfs-pin-helper"
 
-// order is what a helper is sent through its socket. It answers with the descriptors of a Child, one by one.
+// order is what a helper is sent through its socket. It answers with the descriptor of its table of mounts.
 type order struct {
 	Plan Plan
 	// Bounding has the capabilities that the caller's own child could have had. A new user namespace starts with all.
 	Bounding uint64
-	HidesIDs bool // The namespace lacks some users.
 }
 
-func startHelper(plan Plan) (child Child, err error) {
+func startHelper(plan Plan) (pid int, mounts *os.File, err error) {
 	// The helper's end keeps its number, so that it displaces no descriptor that the command is to inherit.
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	if err != nil {
-		return Child{}, err
+		return 0, nil, err
 	}
 	unix.CloseOnExec(ends[0])
 	socket := os.NewFile(uintptr(ends[0]), "helper")
 	defer socket.Close()
 	attributes, bounding := childAttributes(), boundingSet()
 	if err = enterUserNamespace(attributes.Sys, bounding); err == nil {
-		child.Pid, err = syscall.ForkExec("/proc/self/exe", []string{helperName, strconv.Itoa(ends[1])}, attributes)
+		pid, err = syscall.ForkExec("/proc/self/exe", []string{helperName, strconv.Itoa(ends[1])}, attributes)
 	}
 	if err := errors.Join(err, unix.Close(ends[1])); err != nil {
-		return Child{}, forbidden(err)
+		return 0, nil, forbidden(err)
 	}
-	hidesIDs := len(attributes.Sys.UidMappings) == 1 && attributes.Sys.UidMappings[0].Size == 1
-	if gob.NewEncoder(socket).Encode(order{plan, bounding, hidesIDs}) == nil {
-		child.Mounts, child.ACLs = receiveFile(ends[0]), receiveFile(ends[0])
+	if gob.NewEncoder(socket).Encode(order{plan, bounding}) == nil {
+		mounts = receiveFile(ends[0])
 	}
-	return child, nil
+	return pid, mounts, nil
 }
 
 func boundingSet() (set uint64) {
@@ -99,7 +95,7 @@ func receiveFile(socket int) *os.File {
 	messages, _ := unix.ParseSocketControlMessage(control[:length])
 	for _, message := range messages {
 		if files, _ := unix.ParseUnixRights(&message); len(files) == 1 {
-			return os.NewFile(uintptr(files[0]), "from the helper")
+			return os.NewFile(uintptr(files[0]), "mountinfo")
 		}
 	}
 	return nil
@@ -132,24 +128,10 @@ func becomeCommand(socketNumber string) error {
 	}
 	defer mounts.Close()
 	err = unix.Sendmsg(number, []byte{0}, unix.UnixRights(int(mounts.Fd())), nil, 0)
-	if err == nil && o.HidesIDs {
-		err = sendListener(number)
-	}
 	if err := errors.Join(err, socket.Close(), dropCapabilities(o.Bounding)); err != nil {
 		return err
 	}
 	return o.Plan.launch(func(program string) error { return syscall.Exec(program, o.Plan.Command, os.Environ()) })
-}
-
-func sendListener(socket int) error {
-	listener, err := aclwatch.Install()
-	if errors.Is(err, unix.EBUSY) { // As inside another task, whose listener hears this one too.
-		return nil
-	} else if err != nil {
-		return forbidden(fmt.Errorf("seccomp: %w", err))
-	}
-	defer unix.Close(listener)
-	return unix.Sendmsg(socket, []byte{0}, unix.UnixRights(listener), nil, 0)
 }
 
 // dropCapabilities sees to it that an exec gives root only those of a bounding set, and anybody else none.

@@ -55,36 +55,29 @@ func StatusOf(err error) int {
 	return statusNotExecutable
 }
 
-// Child is a command that has been started.
-type Child struct {
-	Pid int
-	// Mounts is its namespace's table, in the form of /proc/PID/mountinfo. It is nil if a
-	// helper has failed, in which case the child says why and exits with StatusFailed.
-	Mounts *os.File
-	// ACLs, if set, must be given to aclwatch.Serve. It is for a command that cannot name other users.
-	ACLs *os.File
-}
-
 // Start starts the command as a child, which is killed if the calling goroutine ends. That goroutine keeps
 // its thread, and may itself see the binds from then on.
-func Start(plan Plan) (child Child, err error) {
+//
+// It also returns the namespace's table of mounts, in the form of /proc/PID/mountinfo. That is nil if a
+// helper has failed, in which case the child says why and exits with StatusFailed.
+func Start(plan Plan) (pid int, mounts *os.File, err error) {
 	runtime.LockOSThread()
 	if err := unix.Unshare(unix.CLONE_NEWNS); errors.Is(err, unix.EPERM) {
 		return startHelper(plan)
 	} else if err != nil {
-		return Child{}, forbidden(err)
+		return 0, nil, forbidden(err)
 	}
-	if child.Mounts, err = plan.arrange(); err != nil {
-		return Child{}, err
+	if mounts, err = plan.arrange(); err != nil {
+		return 0, nil, err
 	}
 	err = plan.launch(func(program string) (err error) {
-		child.Pid, err = syscall.ForkExec(program, plan.Command, childAttributes())
+		pid, err = syscall.ForkExec(program, plan.Command, childAttributes())
 		return err
 	})
 	if err != nil {
-		return Child{}, errors.Join(err, child.Mounts.Close())
+		return 0, nil, errors.Join(err, mounts.Close())
 	}
-	return child, nil
+	return pid, mounts, nil
 }
 
 func childAttributes() *syscall.ProcAttr {
