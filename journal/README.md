@@ -349,6 +349,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A user's 65th rollback, clone or diff on a mount failed](bug-the-65th-command-fails.md) | Fixed |
 | [A patch of coded data left three copies in the trash for a week](bug-patched-coded-file-stays-in-the-trash.md) | Fixed |
 | [After a recovery, an owner could roll back others' work that had been moved in](bug-recovery-forgets-that-a-tree-was-moved-in.md) | Fixed |
+| [A repeated rollback undid a deletion that no disk had lost](bug-fix3-repeat-undoes-a-deletion-on-the-kept-crew.md) | Fixed |
 | [The same old disks, started twice, served half a rollback](bug-old-disks-twice-serve-half-a-rollback.md) | Fixed |
 
 | Wrong answers | State |

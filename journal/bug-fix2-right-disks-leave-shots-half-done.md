@@ -8,8 +8,12 @@
 
 **Cause** Nothing took back that rename, and the shards dropped the trace by which the restore could be found whole.
 
-**Fix** From level 3 on the shards shelve the trace, with both names (`timeline/torn_shelf.go`). If any group goes back to before the renaming, the next recovery gives the old name back, if it is free, and judges the restore afresh.
+**Fix** From level 3 on the shards shelve the trace, with both names (`timeline/torn_shelf.go`). If a shard of the restore, or that of its name, goes back to before the renaming, the next recovery gives the old name back, if it is free, and judges the restore afresh.
 Accepting a recovery forgets the names that it has removed, so afterwards no disks make the target whole.
+
+**Its tester** (a model) found two regressions, both mended. The loss of any crew reopened the trace, so a shot that had been made whole was set aside again (`TestAMendedShotKeepsItsNameThroughTheLossOfAThirdCrew`).
+And a reopened rollback could be repeated over a save that lay in the first recovery's `lost+found`, so none is repeated now (`TestASecondRecoveryRepeatsNoRollbackThatWasSetAside`).
+A shot that was mended by hand, and not by a rollback, is still set aside again if the shard of its name goes back that far.
 
 **What is left** If no save can be seen in the target, a repeat may replace the sound copies too. With the right disks the names then lead to copies that are gone, the saves below those show up, and the next repeat is refused.
 The shot is then rightly called half done, but it was the first recovery that broke it. That was 2 of the first 150 random rollbacks, and none of 330 others. Refusing all such repeats would set aside many shots that are now made whole, and was not tried.

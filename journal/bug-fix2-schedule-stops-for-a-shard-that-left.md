@@ -10,8 +10,10 @@
 
 **Cause** A schedule does nothing until all shards of its newest snapshot have applied it. That list has the shards that have left: leaving them out cured this, but [gave wrong answers after a recovery](bug-fix2-recovered-shard-haunts-a-snapshot.md).
 
-**Fix** The next snapshot is taken once the present shards have the newest. While a shard that has left lacks that, only snapshots that some shard lacks can expire. So those that a recovery would keep whole stay, and the others cannot pile up.
+**Fix** The next snapshot is taken once the present shards have the newest. Nothing expires until all have it.
 
-**Test** `TestAScheduleGoesOnWithoutAShardThatHasLeft` in `internal/lab/sim` has lost its mark. `TestSnapshotsThatAShardLacksReplaceOnlyEachOther` covers the expiry.
+**What failed** At first, snapshots that some shard lacked could expire, so as not to pile up. An independent tester (a model) showed that a new leader takes all for such, and expired the last whole ones.
 
-**Cost** Meanwhile a directory can have twice as many snapshots as its schedule keeps.
+**Test** `TestAScheduleGoesOnWithoutAShardThatHasLeft` in `internal/lab/sim` has lost its mark. `TestNoSnapshotExpiresWhileAShardThatHasLeftIsDown` covers the expiry.
+
+**Cost** Meanwhile the directory's snapshots pile up.

@@ -193,3 +193,74 @@ func TestHalfARollbackIsNotServedThoughItsRecoveryWasAccepted(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatUndoesNoDeletionOnTheCrewThatStays(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		fs := shot.render.FS()
+		must(errors.Join(err, fs.RemoveAll(ctx, "/shot/take")))
+		old := c.backUp(1 - int(realm.Ino(shot.dir.Ino).Shard())%2)
+		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), fs.Unlink(ctx, "/shot/frame")))
+		old.startAll()
+		expectSetAside(ctx, c, must, "/shot")
+	})
+}
+
+func TestASecondRecoveryRepeatsNoRollbackThatWasSetAside(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		fs := shot.render.FS()
+		bad, err := shot.render.CreateSnapshot(ctx, shot.dir, "bad", client.SnapshotOptions{})
+		must(errors.Join(err, fs.RemoveAll(ctx, "/shot/take")))
+		old := c.backUp(int(realm.Ino(shot.dir.Ino).Shard()) % 2)
+		for _, shot.good = range []client.Snapshot{bad, shot.good} {
+			must(shot.rollBack(ctx, client.RestoreOptions{}))
+		}
+		must(fs.WriteFile(ctx, "/shot/take/frame", []byte("painted")))
+		for i := range 2 {
+			old.startAll()
+			_, err = c.awaitRecovery(ctx)
+			must(err)
+			viewer := c.Connect(fmt.Sprint("viewer", i)).FS()
+			if _, err := viewer.Resolve(ctx, "/shot"); !errors.Is(err, syscall.ENOENT) {
+				must(holds(ctx, viewer, "/shot/take/frame", "painted"))
+			}
+		}
+	})
+}
+
+// The third crew has nothing of the shot, or only its name.
+func TestAMendedShotKeepsItsNameThroughTheLossOfAThirdCrew(t *testing.T) {
+	for third := 1; third <= 2; third++ {
+		directed(t, Options{Metas: 9, Shards: 3}, func(ctx context.Context, c *Cluster, must func(error)) {
+			fs, dirs := c.Connect("render").FS(), map[int]string{}
+			for i := 0; len(dirs) < 3; i++ {
+				must(fs.Mkdir(ctx, fmt.Sprint("/", i), 0o755))
+				node, err := fs.Resolve(ctx, fmt.Sprint("/", i))
+				must(err)
+				dirs[int(realm.Ino(node.Ino).Shard())%3] = fmt.Sprint("/", i)
+			}
+			must(errors.Join(fs.Rename(ctx, dirs[0], "/shot", 0), fs.Rename(ctx, dirs[3-third], "/shot/take", 0)))
+			must(errors.Join(fs.Mkdir(ctx, "/shot/.snap/good", 0o755), fs.Rmdir(ctx, "/shot/take")))
+			rollBack := func(node *client.Client, path string) *client.FS {
+				dir, err := node.FS().Resolve(ctx, path)
+				must(err)
+				good, err := node.FindSnapshot(ctx, dir, "good")
+				must(err)
+				_, err = node.Rollback(ctx, client.Place{Dir: dir}, good, client.RestoreOptions{})
+				must(err)
+				return node.FS()
+			}
+			ofTake, ofThird := c.backUp(3-third), c.backUp(third)
+			must(rollBack(c.Connect("painter"), "/shot").WriteFile(ctx, "/shot/later", nil))
+			ofTake.startAll()
+			aside := expectSetAside(ctx, c, must, "/shot")
+			fs = rollBack(c.Connect("mender"), aside)
+			must(errors.Join(fs.Rename(ctx, aside, "/shot", 0), c.acceptRecovery(ctx), fs.WriteFile(ctx, "/shot/take/frame", []byte("final"))))
+			ofThird.startAll()
+			_, err := c.awaitRecovery(ctx)
+			must(errors.Join(err, holds(ctx, c.Connect("reviewer").FS(), "/shot/take/frame", "final")))
+		})
+	}
+}

@@ -177,7 +177,7 @@ func TestAScheduleGoesOnWithoutAShardThatHasLeft(t *testing.T) {
 	})
 }
 
-func TestSnapshotsThatAShardLacksReplaceOnlyEachOther(t *testing.T) {
+func TestNoSnapshotExpiresWhileAShardThatHasLeftIsDown(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		node := c.Connect("node")
 		fs := node.FS()
@@ -189,9 +189,15 @@ func TestSnapshotsThatAShardLacksReplaceOnlyEachOther(t *testing.T) {
 		time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(7 * time.Second)))
 		whole, err := fs.ReadDir(ctx, shot+"/.snap")
 		must(err)
-		time.Sleep(time.Until(c.pauseSecondCrew(21*time.Second)) - time.Second)
+		resumed := c.pauseSecondCrew(31 * time.Second)
+		for _, meta := range c.Metas[:3] { // A new leader does not know how far that shard had come.
+			meta.Kill()
+			meta.Start()
+			time.Sleep(6 * time.Second)
+		}
+		time.Sleep(time.Until(resumed) - time.Second)
 		taken, err := fs.ReadDir(ctx, shot+"/.snap")
-		if must(err); len(taken) != 2 || taken[0].Name != whole[len(whole)-1].Name {
+		if must(err); len(taken) < 10 || taken[0].Name != whole[len(whole)-1].Name {
 			t.Errorf("after %v the schedule has %v", whole, taken)
 		}
 	})

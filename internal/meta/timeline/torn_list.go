@@ -137,7 +137,7 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 	reopened := map[uint64]*pb.RestoreTrace{}
 	for i, shard := range standings {
 		err := l.visitTraces(realm.Shard(i+1), shard, 1, func(trace *pb.RestoreTrace) {
-			if shelf := trace.Shelf; shelf != nil && shelf.Position <= intact {
+			if shelf := trace.Shelf; shelf != nil && !isReopened(trace, standings) {
 				return
 			} else if shelf.GetPosition() > reopened[trace.Number].GetShelf().GetPosition() {
 				reopened[trace.Number] = trace

@@ -40,7 +40,7 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 	for _, trace := range stopped {
 		var place *pb.Place
 		l.group.View(func(state pebble.Reader) {
-			if !trace.Renamed {
+			if !trace.Renamed && !isMended(state, trace, standings) {
 				place = halfDonePlace(state, repeated, trace, standings)
 			}
 		})

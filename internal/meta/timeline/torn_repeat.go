@@ -33,7 +33,9 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 	})
 	for _, trace := range stopped {
 		job := switched(trace.Number, standings)
-		if trace.Tried || job.GetUndo() == nil {
+		var mended bool
+		l.group.View(func(state pebble.Reader) { mended = isMended(state, trace, standings) })
+		if trace.Tried || job.GetUndo() == nil || mended {
 			continue
 		}
 		shards, err := l.occupy(job)
@@ -43,7 +45,7 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 		if !isTorn(job, shards, standings) {
 			continue
 		}
-		if stored >= level.Three && !isShelvedInPart(job.Number, standings) {
+		if stored >= level.Three && trace.Shelf == nil { // What an earlier recovery has put in lost+found is out of a repeat's reach.
 			job.Repeat = describeRepeat(job, shards, standings, eraBegan)
 		} else {
 			job.Snapshot = &pb.Snapshot{} // This has it refused. A leader of the last release would take back later saves.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
@@ -14,7 +15,7 @@ import (
 )
 
 // The shards shelve the trace of a restore that has been set aside. Later recoveries pass over it, unless
-// some group has gone back to before the renaming. Its disks may then make the restore whole,
+// one of its shards has gone back to before the renaming. Its disks may then make the restore whole,
 // or have the half under its old name. So the target gets that name back, and the restore is judged afresh.
 
 // staysShelved reports whether this recovery passes over a shard's trace.
@@ -25,12 +26,31 @@ func (l *leader) staysShelved(trace *pb.RestoreTrace) (stays bool) {
 	return stays
 }
 
-// isShelvedInPart reports whether some shard has served an unknown part of a restore. No repeat could tell that from later saves.
-func isShelvedInPart(number uint64, standings []*pb.ShardStanding) bool {
-	return slices.ContainsFunc(standings, func(shard *pb.ShardStanding) bool {
-		trace := traceAt(shard, number)
-		return trace.GetShelf() != nil && !trace.Whole
-	})
+// isReopened reports whether a shard that has a part of a shelved restore, or its name, has gone back to before the renaming.
+func isReopened(trace *pb.RestoreTrace, standings []*pb.ShardStanding) bool {
+	job := kv.Decode[pb.Restore](trace.Job)
+	shards := slices.Concat(trace.Shards, job.Shards, []uint32{uint32(realm.Ino(trace.Shelf.From.GetDir()).Shard())})
+	isComplete := trace.DepartedFrom != 0 || job.Stage == pb.Restore_OVER
+	for i, shard := range standings {
+		// A shard that went back together with the timeline may not know it.
+		wentBack := shard.Position < trace.Shelf.Position || !isIntactAt(shard, trace.Shelf.Position)
+		if wentBack && (!isComplete || slices.Contains(shards, uint32(i+1))) {
+			return true
+		}
+	}
+	return false
+}
+
+// isMended reports whether somebody has rolled back what was set aside, and every shard has its part of that.
+func isMended(state pebble.Reader, trace *pb.RestoreTrace, standings []*pb.ShardStanding) bool {
+	mends := func(other *pb.RestoreTrace) bool {
+		if other.Clone || other.Ended <= trace.Shelf.Position || len(other.Job) == 0 {
+			return false
+		}
+		job := kv.Decode[pb.Restore](other.Job)
+		return job.Repeat == nil && !lacksPart(job.Number, job.Shards, standings) && covers(state, job.Target, &pb.Place{Dir: trace.Top})
+	}
+	return trace.Shelf != nil && slices.ContainsFunc(standings, func(shard *pb.ShardStanding) bool { return slices.ContainsFunc(shard.Traces, mends) })
 }
 
 // giveNamesBack does nothing once any restore has been judged. It reports whether it has renamed anything.

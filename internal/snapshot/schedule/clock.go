@@ -164,7 +164,7 @@ func (r *round) revisit(ctx context.Context, wait time.Duration) {
 
 // tend does nothing while a shard with a part of the directory has yet to apply its newest snapshot. A recovery
 // would not keep that one whole, so it can take no other's place, and nor could any later one.
-// While only a shard that has left is behind, snapshots take the places of those that it lacks too.
+// While only a shard that has left is behind, snapshots are taken, but none expires.
 func (r *round) tend(ctx context.Context, t turn) error {
 	s := r.schedule
 	taken, spread := r.timeline.Realm(t.dir)
@@ -184,7 +184,7 @@ func (r *round) tend(ctx context.Context, t turn) error {
 			return nil
 		}
 		if !r.isApplied(ctx, newest) {
-			unwanted = slices.DeleteFunc(unwanted, func(older *pb.Snapshot) bool { return r.isApplied(ctx, older) })
+			unwanted = nil
 		}
 		chore.Successor, chore.SuccessorName = newest.Sequence, newest.Name
 		wanted = wanted && r.isStale(ctx, newest, spread)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -62,8 +63,11 @@ func (r *repeat) judge(ctx context.Context) error {
 	}
 	// Two repeats make different copies, so a name on a shard with one may have led to a shard that has the other.
 	// That is no matter if both are whole, and the name is still there.
-	named := map[string]bool{}
+	named, came := map[string]bool{}, map[string]bool{}
 	err := r.Came(ctx, func(e compare.Edge) error {
+		if r.partOf(e.Ino) != nil {
+			came[e.Path] = true
+		}
 		if ofDir, ofInode := r.partOf(e.Dir), r.partOf(e.Ino); ofDir != nil && ofInode != nil && ofDir.Restore != ofInode.Restore {
 			named[e.Path] = true
 		}
@@ -77,7 +81,13 @@ func (r *repeat) judge(ctx context.Context) error {
 		if e.IsDir() {
 			r.dirs[e.Path] = e
 		}
-		return nil
+		if part := r.partOf(e.Dir); r.saved || came[e.Path] || part == nil || part.Restore != r.partOf(e.Ino).GetRestore() {
+			return nil
+		}
+		// The rollback had brought this name back. If its directory is still there, somebody has removed it since.
+		_, stays, err := r.New.Locate(ctx, e.Dir)
+		r.saved = stays || came[e.Path[:max(0, strings.LastIndex(e.Path, "/"))]]
+		return err
 	})
 	if err != nil {
 		return err
