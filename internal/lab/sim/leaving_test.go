@@ -196,7 +196,7 @@ func TestNoSnapshotExpiresWhileAShardThatHasLeftIsDown(t *testing.T) {
 			time.Sleep(6 * time.Second)
 		}
 		time.Sleep(time.Until(resumed) - time.Second)
-		taken, err := fs.ReadDir(ctx, shot+"/.snap")
+		taken, err := node.Snapshots(ctx, dir) // A path would wait for the root's shard.
 		if must(err); len(taken) < 10 || taken[0].Name != whole[len(whole)-1].Name {
 			t.Errorf("after %v the schedule has %v", whole, taken)
 		}

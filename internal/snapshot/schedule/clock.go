@@ -178,9 +178,12 @@ func (r *round) tend(ctx context.Context, t turn) error {
 	if len(taken) > 0 {
 		newest := taken[len(taken)-1]
 		hasLeft := func(shard uint32) bool { return !slices.Contains(spread.Shards, shard) }
-		present := &pb.Snapshot{Name: newest.Name, Sequence: newest.Sequence, Shards: slices.DeleteFunc(slices.Clone(newest.Shards), hasLeft)}
-		if !r.isApplied(ctx, present) {
-			r.later = append(r.later, turn{t.dir, t.taken, present})
+		awaited := &pb.Snapshot{Name: newest.Name, Sequence: newest.Sequence, Shards: slices.DeleteFunc(slices.Clone(newest.Shards), hasLeft)}
+		if t.taken { // Only the expiry is left.
+			awaited = newest
+		}
+		if !r.isApplied(ctx, awaited) {
+			r.later = append(r.later, turn{t.dir, t.taken, awaited})
 			return nil
 		}
 		if !r.isApplied(ctx, newest) {
