@@ -120,12 +120,13 @@ func (l *backgroundLine) callNext() bool {
 }
 
 // awaitTurn returns when a frame may be read on.
-func (c *caller) awaitTurn(h header) error {
+func (c *caller) awaitTurn(h *header) error {
 	line := c.account.budget.background
 	if h.priority == wire.Urgent || line == nil {
 		return c.account.pace(c.ctx, h)
 	}
 	if line.readers.add(&c.counted); c.passes > 0 && time.Since(c.waitedUntil) < passesLast {
+		defer func(own wire.Priority) { h.priority = own }(h.priority)
 		c.passes, h.priority = c.passes-1, wire.Urgent
 	}
 	began := time.Now()

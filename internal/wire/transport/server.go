@@ -72,6 +72,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		return handler(ctx, request)
 	}}
 	s.desks, s.budget.background = newDesks(), newBackgroundLine()
+	s.budget.spare.turns = make(chan struct{}, spareTurns)
 	s.running.Go(func() {
 		defer idle.Close()
 		s.budget.background.run(ctx, idle.await)
@@ -169,11 +170,12 @@ func linger(socket net.Conn) {
 // receive reads the rest of a frame, and sets a worker to answer it. A memo or a
 // brief call is handled on the spot.
 func (s *server) receive(c *caller, h header) error {
-	if err := c.awaitTurn(h); err != nil {
+	if err := c.awaitTurn(&h); err != nil {
 		return err
 	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
 		c.cancel(h.call)
+		h.spare.end()
 		return nil
 	}
 	memo := h.kind == kindMemo && h.bulk == 0

@@ -163,6 +163,7 @@ type bill struct {
 	end     func()
 	place   *list.Element // In the holding's list.
 	leaving int           // What it held when it was evicted.
+	spare   *spareTurn    // With one, the call pays for no time.
 }
 
 // enter charges a new bill, and reports whether there was room. It needs budget.mu held.
@@ -187,4 +188,5 @@ func (b *bill) release() {
 	b.account.budget.mu.Lock()
 	defer b.account.budget.mu.Unlock()
 	b.leave()
+	b.spare.end()
 }
