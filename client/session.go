@@ -113,7 +113,7 @@ func (c *Client) newSessionLocked(reply *pb.OpenSessionReply, nonce uint64, star
 	s.versions.Session, s.versions.Pass = s.id, s.pass
 	s.credit = credit{allowed: limitAt(0, int64(c.allowance)), reservation: stores.Reservation{Numbers: &s.versions}}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
-	c.session, c.beatAt = s, started
+	c.session, c.beatAt, c.beatDue = s, started, started.Add(wire.HeartbeatEvery)
 	return s
 }
 

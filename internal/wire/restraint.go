@@ -52,12 +52,32 @@ func (r *Router) SetCrowd(callers uint32) {
 // launch. Probing it sooner would take half of what it can answer. It needs mu held.
 func (r *Router) rush() time.Duration { return min(2*r.crowd, maxGap) }
 
+// noteDelay is told how long an answer took. It needs mu held.
+func (r *Router) noteDelay(took time.Duration) {
+	if took >= r.delay || time.Since(r.delayAt) > 2*r.busyGap() {
+		r.delay, r.delayAt = took, time.Now()
+	}
+}
+
+// expectedDelay returns how long a call may wait without surprise, after the answers that have lately come.
+// A heartbeat has less patience, since its session ends without it. It needs mu held.
+func (r *Router) expectedDelay(heartbeat bool) time.Duration {
+	if time.Since(r.delayAt) > 2*r.busyGap() {
+		return r.rush()
+	}
+	delay := min(4*r.delay, r.busyGap())
+	if heartbeat {
+		delay = min(delay, maxGap)
+	}
+	return max(r.rush(), delay)
+}
+
 // SuspicionDelay returns how much later than usual the router turns from a silent leader, because of the crowd
 // and the distance. A caller that limits its calls must add this, or it gives each up before the search for the next leader begins.
 func (r *Router) SuspicionDelay() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.rush() + r.Node.FirstCall()
+	return r.expectedDelay(true) + r.Node.FirstCall()
 }
 
 // gap returns how far apart to try a group now. It needs mu held.

@@ -228,6 +228,9 @@ func (l *leader) writersBelow(ctx context.Context, dir realm.Ino, files []realm.
 // tendGuests fences the sessions that have ignored a recall (R14), unless it is
 // the servers that keep them from flushing.
 func (l *leader) tendGuests() {
+	if l.leniency.Excuses(l.router.Node) {
+		return
+	}
 	var overdue []realm.Session
 	outage := l.outage()
 	l.group.View(func(pebble.Reader) {

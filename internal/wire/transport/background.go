@@ -24,6 +24,8 @@ const (
 	batchPerProcessor = 2
 	// However busy the server is, the whole line gets its turn in about longestRound.
 	longestRound = time.Second
+	// It takes up to overloadedRound if that would let in more than the processors can do. Raft and the saves would queue behind those.
+	overloadedRound = 4 * time.Second
 	// A task without leases makes thousands of steps one after another. So one step is let in for each stepPace in any case.
 	stepPace = 100 * time.Microsecond
 	// A connection that has waited for longWait may then send passesAfterWait calls without waiting,
@@ -49,10 +51,12 @@ type backgroundLine struct {
 	readers     headcount
 	called      int          // Only run uses it.
 	unused      atomic.Int64 // Of the last batch. So many more may pass without waiting.
+	room        func() int   // See runQueueRoom.
+	behind      lag
 }
 
 func newBackgroundLine() *backgroundLine {
-	return &backgroundLine{soon: make(chan struct{}), later: make(chan struct{})}
+	return &backgroundLine{soon: make(chan struct{}), later: make(chan struct{}), room: runQueueRoom}
 }
 
 // enter waits for a call's turn.
@@ -88,8 +92,7 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 		case <-ctx.Done():
 			return
 		}
-		left := batchPerProcessor*runtime.GOMAXPROCS(0) + int(time.Duration(l.length.Load())*min(busy, longestRound)/longestRound) - 1
-		left += int(min(l.steps.Load(), int64(busy/stepPace)))
+		left := l.batch(busy) - 1
 		for left > 0 && l.callNext() {
 			left--
 		}
@@ -101,6 +104,23 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 		}
 		busy = time.Since(began)
 	}
+}
+
+// batch returns how many to let in, if the processors have been busy for so long since the last were.
+func (l *backgroundLine) batch(busy time.Duration) int {
+	few := batchPerProcessor * runtime.GOMAXPROCS(0)
+	due := func(round time.Duration) int {
+		return int(time.Duration(l.length.Load()) * min(busy, longestRound) / round)
+	}
+	wanted := few + due(longestRound) + int(min(l.steps.Load(), int64(busy/stepPace)))
+	if wanted == few {
+		return few
+	}
+	room := l.room()
+	if room < wanted {
+		l.behind.note()
+	}
+	return min(wanted, max(room, 1+due(overloadedRound)))
 }
 
 // callNext reports false if nobody waits.

@@ -36,6 +36,7 @@ type server struct {
 
 	callers    atomic.Int64
 	maxCallers int64 // Of all roles together. 0 is no bound.
+	latecomers latecomers
 
 	complained atomic.Pointer[time.Time]
 }
@@ -80,7 +81,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 	s.shareDescriptors(lobby.Descriptors())
 	s.anteroom = newAnteroom(s.lobby.Size, s.desks)
 	s.running.Go(func() {
-		for backoff := (wire.Backoff{}); ; s.desks.queue() {
+		for backoff := (wire.Backoff{}); ; s.awaitDesk() {
 			if socket, err := listener.Accept(); err == nil {
 				pause := s.lobby.Enter(socket)
 				s.running.Go(func() { s.serve(socket) })
@@ -99,6 +100,7 @@ type caller struct {
 	*conn
 	ctx     context.Context // Ends with the connection.
 	end     func()          // Ends it.
+	settle  func()          // Keeps it from being ended to make room.
 	account *account
 
 	// Only the goroutine that reads uses these.
@@ -122,12 +124,14 @@ func (s *server) serve(socket net.Conn) {
 	}
 	defer s.callers.Add(-1)
 	if s.callers.Add(1) > s.maxCallers && s.maxCallers > 0 {
+		s.budget.background.behind.note()
 		s.warn("a caller is turned away, since this node has too many connections: raise the limit on open files",
 			"peer", socket.RemoteAddr(), "limit", lobby.Descriptors())
 		return
 	}
 	account := s.budget.open(holder, socket.RemoteAddr())
 	if account == nil {
+		s.budget.background.behind.note()
 		s.warn("a client is turned away, since its machine or its credential has too many connections: if it is honest, raise the limit on open files",
 			"peer", socket.RemoteAddr(), "credential", holder.Name, "limit", lobby.Descriptors())
 		return
@@ -137,6 +141,8 @@ func (s *server) serve(socket net.Conn) {
 	c := &caller{conn: conn, ctx: wire.WithOrigin(wire.WithCaller(ctx, holder), account.address), account: account, calls: map[uint64]context.CancelFunc{}}
 	c.end = func() { end(wire.ErrOverloaded) }
 	defer account.seat(c.end)()
+	c.settle = s.seat(account, c.end)
+	defer c.settle()
 	defer c.close()
 	defer end(nil)
 
@@ -180,6 +186,7 @@ func (s *server) receive(c *caller, h header) error {
 	}
 	memo := h.kind == kindMemo && h.bulk == 0
 	if memo && c.account.calls == serverCalls { // Raft must get through a full pool.
+		c.settle()
 		return s.receiveMemo(c, h, nil)
 	}
 	if !memo && h.kind != kindRequest {
