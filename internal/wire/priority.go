@@ -100,7 +100,11 @@ func (c *readCredit) spend(lane Lane) Priority {
 	return Background
 }
 
+// isSaving reports whether the client has lately changed something. For nil, as at a server, it is true.
 func (c *readCredit) isSaving() bool {
+	if c == nil {
+		return true
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return time.Since(c.lastChange) < restBetweenRuns
