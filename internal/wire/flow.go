@@ -50,6 +50,7 @@ type Transfer struct {
 	room     chan struct{} // Closed once it has room.
 	stop     func()
 	admitted time.Time // When it got room.
+	known    bool      // Whether another had just succeeded then.
 
 	// Flow.mu guards the rest.
 	flying  bool
@@ -111,6 +112,7 @@ func (f *Flow) admit() {
 		f.waiting = f.waiting[1:]
 		f.flying, f.underWay = f.flying+t.bytes, append(f.underWay, t)
 		t.flying, t.carried, t.admitted = true, f.carried, time.Now()
+		t.known = t.admitted.Sub(f.proven) < flightTime
 		close(t.room)
 	}
 }
@@ -141,6 +143,9 @@ func (t *Transfer) Succeeded(by *Line) {
 	defer f.mu.Unlock()
 	if t.settleDoubt(!by.began.Before(t.doubted)); t.bytes <= smallTransfer {
 		return
+	}
+	if f.proven.IsZero() {
+		f.quick = inLine
 	}
 	f.carried, f.proven = f.carried+t.bytes, time.Now()
 	// One quick transfer shows that this node's own link is not the slow one.
@@ -187,14 +192,14 @@ func (t *Transfer) End() {
 func (t *Transfer) BehindOthers(call *Line, delay time.Duration) time.Duration {
 	f, waited := t.flow, time.Since(call.began)
 	f.mu.Lock()
-	others, known, doubts := slices.Clone(f.underWay), t.began.Sub(f.proven) < flightTime, !t.doubted.IsZero()
+	others, known, doubts := slices.Clone(f.underWay), t.known || t.bytes <= smallTransfer, !t.doubted.IsZero()
 	f.mu.Unlock()
 	ahead := func(other *Transfer) bool {
 		return other.admitted.Before(call.began.Add(delay)) && other.MovedWithin(minStall)
 	}
 	switch moves := call.Grace(delay) > 0; {
-	case known:
-	case moves && doubts && waited < 2*maxStall, !moves && waited < maxStall && slices.ContainsFunc(others, ahead):
+	case known, waited >= 2*maxStall:
+	case moves && doubts, !moves && slices.ContainsFunc(others, ahead):
 		return min(max(waited/8, minLook), lookEvery)
 	}
 	return 0

@@ -62,8 +62,9 @@ func TestThirtyMountsOnOneAddressGetAStoresSpareTime(t *testing.T) {
 			}
 			for range 10 {
 				time.Sleep(200 * time.Millisecond)
+				// Before it may be the allowance, one write that is paid for, and the spare turns.
 				asked := time.Now()
-				if s.call(t, modest, "write"); way != "read" && time.Since(asked) > 6*s.perMiB {
+				if s.call(t, modest, "write"); way != "read" && time.Since(asked) > (burstQueue>>20+1+spareTurns+1)*s.perMiB {
 					t.Errorf("%s: another client's write took %v", way, time.Since(asked))
 				}
 			}
