@@ -292,7 +292,10 @@ func (a *account) byteWork(message, bulk int, written bool, now time.Time) time.
 
 // pace waits until the account may send a frame whose header has been read. It may give that a spare turn.
 func (a *account) pace(ctx context.Context, h *header) error {
-	if a.calls == serverCalls {
+	if a.calls == serverCalls { // Without TLS that is everybody, and a launch must still wait in line.
+		if line := a.budget.background; h.priority != wire.Urgent && line != nil && line.readers.lately() >= crowdLine {
+			return line.enter(ctx, *h)
+		}
 		return nil
 	}
 	b, now := a.budget, time.Now()
@@ -313,19 +316,10 @@ func (a *account) pace(ctx context.Context, h *header) error {
 	}
 	b.mu.Unlock()
 	var err error
-	if h.spare, err = a.await(ctx, wait); err != nil {
+	if h.spare, err = a.await(ctx, a.poolFor(*h), work, wait); err != nil {
 		return err
 	}
-	if h.spare != nil {
-		a.refund(a.poolFor(*h), work)
-	}
 	return b.background.enter(ctx, queued)
-}
-
-func (a *account) refund(p pool, work time.Duration) {
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	a.spend(p, -work, time.Now())
 }
 
 // readsInSpareTime reports whether a frame is a step of a path that the account cannot afford. Many mounts may share an
@@ -386,7 +380,7 @@ func (b *bill) Charge(ctx context.Context, cost wire.Cost) error {
 	if wait <= 0 {
 		return err
 	}
-	turn, err := b.account.await(ctx, wait)
+	turn, err := b.account.await(ctx, b.pool, work, wait)
 	if err != nil {
 		// The caller will try again, and would never catch up if it paid for every try.
 		// File data comes back at its lowest price, so cancelling earns nothing.
@@ -394,7 +388,6 @@ func (b *bill) Charge(ctx context.Context, cost wire.Cost) error {
 		return wire.ErrOverloaded
 	}
 	if turn != nil {
-		b.account.refund(b.pool, work)
 		b.account.budget.mu.Lock()
 		defer b.account.budget.mu.Unlock()
 		b.spare = turn

@@ -48,28 +48,41 @@ func (s *spareTime) noteWritten() {
 	s.written = make(chan struct{})
 }
 
-// await returns nil once the account has waited off its debt, or a spare turn if that comes first.
-func (a *account) await(ctx context.Context, debt time.Duration) (*spareTurn, error) {
+// await follows the spending of some work. It returns nil once the account has waited off
+// its debt. If a spare turn comes first it returns that, and has given the work back.
+func (a *account) await(ctx context.Context, p pool, work, debt time.Duration) (*spareTurn, error) {
 	if debt <= 0 {
 		return nil, nil
 	}
 	if written, _ := a.budget.diskQueue(); written == nil {
 		return nil, wire.Sleep(ctx, debt)
 	}
-	owing, paid := context.WithTimeout(ctx, debt)
-	defer paid()
-	if turn := a.takeSpareTurn(owing); turn != nil {
-		return turn, nil
-	}
-	return nil, ctx.Err()
-}
-
-// takeSpareTurn returns nil if the context ends first. An account has one place in line, however many connections it has.
-func (a *account) takeSpareTurn(ctx context.Context) *spareTurn {
-	if !occupy(ctx, a.inLine) {
-		return nil
+	// An account has one place in line, however many connections it has. Only the call in that place owes
+	// anything. Otherwise the work that is given back would let many calls' waits end at one moment.
+	a.spendNow(p, -work)
+	first := occupy(ctx, a.inLine)
+	if debt = a.spendNow(p, work); !first {
+		return nil, ctx.Err()
 	}
 	defer func() { <-a.inLine }()
+	owing, paid := context.WithTimeout(ctx, debt)
+	defer paid()
+	turn := a.takeSpareTurn(owing)
+	if turn == nil {
+		return nil, ctx.Err()
+	}
+	a.spendNow(p, -work)
+	return turn, nil
+}
+
+func (a *account) spendNow(p pool, work time.Duration) (wait time.Duration) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	return a.spend(p, work, time.Now())
+}
+
+// takeSpareTurn returns nil if the context ends first.
+func (a *account) takeSpareTurn(ctx context.Context) *spareTurn {
 	turn := &spareTurn{turns: a.budget.spare.turns}
 	if !occupy(ctx, turn.turns) {
 		return nil
