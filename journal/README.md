@@ -471,7 +471,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback's preview said "No changes.", and the rollback removed a colleague's work](bug-restricted-rollback-previews-no-changes-and-removes-work.md) | Fixed |
 | [In a user namespace, `sync` gave files to another group](bug-restricted-pinned-sync-gives-files-to-another-group.md) | Fixed |
 | [A confirmed rollback took back a directory's time that was set after its preview](bug-promise-confirmed-rollback-takes-unseen-times.md) | Fixed |
-| [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Open |
+| [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Fixed |
 | [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Open |
 | [Of two torn rollbacks, a recovery served the earlier](bug-fix2-recovery-serves-the-earlier-of-two-rollbacks.md) | Fixed |
 | [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Partly |
@@ -546,6 +546,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Fixed |
+| [A launch stalled others' saves, and cost leaders their majority and clients their sessions](bug-launch-overruns-the-metas.md) | Fixed |
+| [Mounts that returned at once used up a meta's connections](bug-returning-mounts-use-up-connections.md) | Fixed |
+| [With TLS, honest mounts on one address waited half a minute for idle stores](bug-one-address-shares-62-megabytes.md) | Fixed |
+| [A read waited twice for a paused proxy](bug-silent-proxy-is-waited-for-twice.md) | Fixed |
 | [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Fixed, but for a limit |
 | [Among 10,000 sessions, a silent leader got every idle client fenced](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md) | Fixed |
 | [A mount's lookups waited for seconds while tasks started on its machine](bug-lookups-wait-for-the-table-of-mounts.md) | Fixed |

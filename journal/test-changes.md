@@ -1239,3 +1239,11 @@ No second reader has checked these yet.
 | fix-stamped-headers-hide-half-a-take | It now shows the case that is left. frame-history.sh and the property test have the fixed one. The tests of two undone fixes went with them. |
 
 A second reader (a model) found the changes of `TestTopFindsTheBusiestOfACrowd`, of the test of a leftover meta and of two planted bugs as strict as before, by reading. It would also keep the form that stops the other metas.
+
+## Admission and pacing
+
+| Test | Change |
+|---|---|
+| `TestCallersWithoutTLSLeaveDescriptorsForTheDisk` | It counted the connections that were ever answered. The last ones now take turns, so it counts those that still answer at the end, with the same limits. No second reader has checked this yet. |
+| Those that call `account.pace` or `awaitTurn` | They pass the header by its address. |
+| `TestASavesCallsGoAheadOfALaunch` | New, beside the launch's test that was found less strict. It labels no call, and does not decide when a processor is idle. |

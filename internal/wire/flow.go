@@ -192,14 +192,14 @@ func (t *Transfer) End() {
 func (t *Transfer) BehindOthers(call *Line, delay time.Duration) time.Duration {
 	f, waited := t.flow, time.Since(call.began)
 	f.mu.Lock()
-	others, known, doubts := slices.Clone(f.underWay), t.known || t.bytes <= smallTransfer, !t.doubted.IsZero()
+	others, known := slices.Clone(f.underWay), t.known || t.bytes <= smallTransfer
 	f.mu.Unlock()
 	ahead := func(other *Transfer) bool {
 		return other.admitted.Before(call.began.Add(delay)) && other.MovedWithin(minStall)
 	}
 	switch moves := call.Grace(delay) > 0; {
 	case known, waited >= 2*maxStall:
-	case moves && doubts, !moves && slices.ContainsFunc(others, ahead):
+	case moves && call.began.Sub(t.began) >= delay, !moves && slices.ContainsFunc(others, ahead):
 		return min(max(waited/8, minLook), lookEvery)
 	}
 	return 0

@@ -29,7 +29,7 @@ func (s *busyStore) call(t *testing.T, a *account, way string) {
 	b := a.admit(h, stay)
 	defer b.release()
 	if way == "forwarded" {
-		_ = b.Charge(t.Context(), wire.Cost{Bulk: 1 << 20, Forwarded: true})
+		_ = b.Charge(t.Context(), wire.Cost{Memory: 1 << 20, Bulk: 1 << 20, Forwarded: true})
 	}
 	if way == "read" {
 		defer b.chargeReply(wire.Reply{Bulk: mebibyte})
