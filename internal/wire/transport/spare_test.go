@@ -60,6 +60,7 @@ func TestThirtyMountsOnOneAddressGetAStoresSpareTime(t *testing.T) {
 					}
 				})
 			}
+			time.Sleep(500 * time.Millisecond) // A full bucket is spent at once.
 			for range 10 {
 				time.Sleep(200 * time.Millisecond)
 				// Before it may be the allowance, one write that is paid for, and the spare turns.
