@@ -139,7 +139,8 @@ type account struct {
 	// so that a busy client is slowed down and not fenced. So do long reads (searches.go).
 	full, heartbeatsFull, searchesFull time.Time
 
-	burst int // How much of burstBytes it has used, and not earned again.
+	burst  int // How much of burstBytes it has used, and not earned again.
+	unread int // The file data of its frames that are being paced.
 }
 
 func callsPool(holder credential.Holder) pool {
@@ -277,7 +278,7 @@ func (a *account) saveUp(now time.Time) {
 func (a *account) byteWork(message, bulk int, written bool, now time.Time) time.Duration {
 	a.saveUp(now)
 	cheap := min(bulk, burstBytes-a.burst)
-	if max(a.held[clientBulk].bytes, a.budget.price.queued) > burstQueue {
+	if max(a.held[clientBulk].bytes+a.unread, a.budget.price.queued) > burstQueue {
 		cheap = 0
 	}
 	if a.othersSave(now) {
@@ -313,6 +314,14 @@ func (a *account) pace(ctx context.Context, h *header) error {
 	} else {
 		work = frameWork + a.byteWork(h.message, h.bulk, h.method == wire.Write.ID, now)
 		wait = a.spend(a.poolFor(*h), work, now)
+	}
+	if wait > 0 && h.bulk > 0 {
+		a.unread += h.bulk
+		defer func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			a.unread -= h.bulk
+		}()
 	}
 	b.mu.Unlock()
 	var err error
