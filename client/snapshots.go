@@ -97,6 +97,10 @@ type SnapshotOptions struct {
 	Draft uint64
 }
 
+// copyFlush has the shards ask about each mark below a copy, whose removal may have been told to an earlier leader, or to none.
+// A copy that had a closed file unfinished would differ from the live tree for good. It outlasts the fence of a writer that is gone.
+const copyFlush = 2 * wire.FenceAfter
+
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
 // given. It holds all that this client wrote before.
 func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, options SnapshotOptions) (Snapshot, error) {
@@ -104,6 +108,9 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 		return Snapshot{}, errno
 	}
 	c.awaitFinished(ctx)
+	if options.Origin != 0 && !options.Reserves {
+		options.Flush = max(options.Flush, copyFlush)
+	}
 	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin, Reserves: options.Reserves}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
