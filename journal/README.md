@@ -174,6 +174,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [One level for all formats](format-levels.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Replacing a mount's program](remount.md)
+- [Testers' leads on the servers](leads-of-the-servers.md)
 - [Opening the disks of 0.1 and 34e1abb](old-disks.md)
 
 ### Testing
@@ -248,7 +249,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A forced recovery that lost nothing left a shot without any of its scheduled snapshots](bug-raft-recovery-deletes-all-scheduled-snapshots.md) | Fixed |
 | [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md) | A limit |
 | [The timeline had a store's proof that events were lost, forgot it, and went on as healthy](bug-leads-proof-of-old-disks-is-forgotten.md) | Fixed |
-| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | A limit |
+| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | Partly |
 | [On a shard with many hard links, a forced recovery never ended](bug-leads-hard-links-hang-a-recovery.md) | Fixed |
 | [After one machine was added to a full cluster, new files had all three copies on it, under "Healthy"](bug-store-three-copies-on-one-machine.md) | Fixed |
 | [Two machines that had been off deleted their sound copies on return, and left all three on the third](bug-store-returning-machines-delete-their-copies.md) | Fixed |
@@ -327,6 +328,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A worker that was killed while it filled a mapped frame left it finished](bug-fix2-killed-worker-leaves-a-finished-frame.md) | Fixed |
 | [A pool that ended its idle workers left a finished frame unfinished](bug-fix2-pool-of-workers-spoils-a-finished-frame.md) | Fixed |
 | [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly fixed |
+| [Two mounts' plain writes cost other programs their mapped writes](bug-check3-plain-writes-cost-a-bystander-its-mapped-write.md) | Partly fixed |
 | [In an outage, a killed program stayed half a second for each file that it had written](bug-promise-killed-writer-waits-for-each-file.md) | Fixed |
 | [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
@@ -340,6 +342,13 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
 | [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Fixed |
+| [A copy of a store's disk deleted the running store's index](bug-copy-of-a-disk-deletes-a-running-index.md) | Fixed |
+| [Mounts that moved large files in at once passed a quota](bug-mounts-move-large-files-past-a-quota.md) | Fixed |
+| [A recovery after a restore left a later shard's data on the stores for good](bug-recovery-after-a-restore-leaks-a-shard.md) | Fixed |
+| [A leader kept its log for a stuck follower, whatever room was left](bug-leader-fills-its-disk-for-a-stuck-follower.md) | Fixed |
+| [A user's 65th rollback, clone or diff on a mount failed](bug-the-65th-command-fails.md) | Fixed |
+| [A patch of coded data left three copies in the trash for a week](bug-patched-coded-file-stays-in-the-trash.md) | Fixed |
+| [After a recovery, an owner could roll back others' work that had been moved in](bug-recovery-forgets-that-a-tree-was-moved-in.md) | Fixed |
 | [The same old disks, started twice, served half a rollback](bug-old-disks-twice-serve-half-a-rollback.md) | Fixed |
 
 | Wrong answers | State |
@@ -658,7 +667,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md) | Fixed |
 | [Through Samba, a user deleted others' files from sticky and read-only directories](bug-copy-samba-user-deletes-what-she-may-not.md) | Fixed |
 | [With `realmfs pin --live`, a user changes and deletes files of a read-only volume](bug-access-pin-writes-to-a-read-only-volume.md) | Fixed |
-| [In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in](bug-client-pinned-task-cannot-copy-acls.md) | Partly fixed |
+| [In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in](bug-client-pinned-task-cannot-copy-acls.md) | Open |
 
 | Others | State |
 |---|---|
