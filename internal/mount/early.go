@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
@@ -47,7 +48,7 @@ func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status 
 		waiting, cancel := context.WithCancel(l.contextOf(in))
 		defer cancel()
 		go func() {
-			awaitDeath(waiting, in.Pid, false)
+			awaitDeath(waiting, func() bool { return caller.IsDying(in.Pid) })
 			cancel()
 		}()
 		select {

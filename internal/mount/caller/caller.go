@@ -92,8 +92,9 @@ func InProcess(thread, process uint32) bool {
 // stat has the fields that follow a thread's name in proc_pid_stat(5). It is empty if the thread cannot be seen.
 type stat []string
 
-func statOf(thread uint32) stat {
-	text := read(thread, "stat")
+func statOf(thread uint32) stat { return parseStat(read(thread, "stat")) }
+
+func parseStat(text string) stat {
 	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
 }
 
@@ -107,10 +108,15 @@ func (s stat) value(number int) (parsed uint64) {
 }
 
 // IsDying reports whether a fatal signal is pending for a thread, or has begun to end it.
-func IsDying(thread uint32) bool {
+func IsDying(thread uint32) bool { return statOf(thread).isDying() }
+
+// IsDying is the same for any thread that a procfs shows.
+func (t Thread) IsDying() bool { return parseStat(t.read("stat")).isDying() }
+
+func (s stat) isDying() bool {
 	const flags, pending, exitCode = 9, 31, 52
 	const exiting, signalBits = 0x4, 0x7f
-	value := statOf(thread).value
+	value := s.value
 	// The kernel marks every thread with SIGKILL when any fatal signal comes.
 	return value(pending)&(1<<(unix.SIGKILL-1)) != 0 || value(flags)&exiting != 0 && value(exitCode)&signalBits != 0
 }
