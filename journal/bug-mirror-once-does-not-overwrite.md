@@ -13,3 +13,5 @@
 **Test** `TestMirror`, which failed before.
 
 **Cost** Such a run compares the trees if the destination has changed.
+
+**Its tester** found 12 cases and 23 kills right. If somebody has taken a snapshot of the destination's changes, a failover before the next copy still picks that one.

@@ -13,3 +13,5 @@
 **Test** `TestCodingWhatABackupKeepsLeavesRoomForSaves`, which failed before.
 
 **Cost** Between seven eighths and full, nothing is coded beside a backup.
+
+**Its tester** saw the first script still fail in 1 of 9 runs, on busy cores. The cause is not known. A write that had briefly found no room would do it, since the cluster then counts as full for ten minutes.

@@ -8,8 +8,10 @@
 
 **Cause** [An earlier fix](bug-operator-accept-passes-while-parity-is-down.md) made the acceptance wait until a dead store had gone.
 
-**Fix** Until a recovery is accepted, the removal of a dead store needs no room to begin. The acceptance waits only for that beginning.
+**Fix** Until a recovery is accepted, the removal of a dead store needs no room to begin. If a store is full, the acceptance waits only for that beginning.
 
 **Test** `TestADeadStoreNeedsRoomOnlyForWhatItStillHas` has the first half. The tester's script, in `internal/lab/e2e/reproducers/testdata/fixed`, has both and is run by hand.
 
-**Cost** A store that was being drained alive, and is down at the acceptance, is not waited for either.
+**Cost** On such a cluster, a store that was being drained alive, and is down at the acceptance, is not waited for either.
+
+**Its tester** found that the first fix passed over draining stores on a cluster with room too. It no longer does.
