@@ -103,6 +103,7 @@ func (a Attr) Amendments() Amendments { return a.amendments }
 type Removals struct {
 	Count uint32 // It takes in their rewrites.
 	Index uint64 // Places the last removal among the shard's values of WrittenIndex. It is 0 if that is unknown.
+	Time  int64  // Of the last removal, if that was of a directory or of another shard's file, and otherwise 0.
 }
 
 // Removals is zero for a file that got its name before format level 3. ReplacedSize counts those files too.

@@ -34,6 +34,8 @@ type Snapshot struct {
 	// Withheld says that the credential's subtrees hide it, and that only its Sequence is given. See PastAfter.
 	Withheld bool `json:",omitzero"`
 	Draft    bool `json:",omitzero"` // It has no name yet. See DraftSnapshot.
+	// Forerunner is set if it is given for a removed directory that had this one's path, and is that inode. See PastAfter.
+	Forerunner uint64 `json:",omitzero"`
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
@@ -218,12 +220,6 @@ func (c *Client) OwnSnapshotsAfter(ctx context.Context, dir Node, after uint64, 
 	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{Own: true, After: after, Limit: uint32(limit)})
 }
 
-// PastAfter is SnapshotsAfter for a caller that must miss none, so it also gives those that are Withheld, and the directory's drafts. One who
-// knows the snapshots of the parent names its inode, and is spared those in which the directory lay there.
-func (c *Client) PastAfter(ctx context.Context, dir Node, parent, after uint64, limit int) (page []Snapshot, more bool, err error) {
-	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{WithWithheld: true, BesidesIn: parent, After: after, Limit: uint32(limit)})
-}
-
 // SnapshotBySequence returns a snapshot if it holds a live directory, and otherwise gives ENOENT.
 func (c *Client) SnapshotBySequence(ctx context.Context, dir Node, sequence uint64) (Snapshot, error) {
 	if draft, found := c.ownDraft(dir, sequence); found {
@@ -366,11 +362,11 @@ func (c *Client) confirmSnapshot(name *metacache.SnapshotName, began time.Time) 
 }
 
 func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err error) {
-	sequence, _, err := c.SnapshotAt(ctx, at)
+	snapshot, err := c.EntryAt(ctx, at)
 	if err != nil {
 		return Attr{}, err
 	}
-	return c.statSnapshot(ctx, Node{Snapshot: sequence, Ino: at.Dir.Ino})
+	return c.statSnapshot(ctx, Node{Snapshot: snapshot.Sequence, Ino: cmp.Or(snapshot.Forerunner, at.Dir.Ino)})
 }
 
 func (c *Client) statSnapshot(ctx context.Context, top Node) (attr Attr, err error) {

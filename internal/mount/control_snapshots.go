@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path"
@@ -203,12 +204,16 @@ func (r controlled) FrameRule(attribute string, sequence uint64, kept bool) (dec
 	var snapshot client.Snapshot
 	_, err = r.dir(fuse.X_OK)
 	if err == nil && sequence != 0 {
-		snapshot, err = r.snapshot(sequence)
+		if snapshot, err = r.snapshot(sequence); kept && errors.Is(err, syscall.ENOENT) {
+			if snapshot, err = r.client.Forerunner(r.ctx, r.node.ID, sequence); err == nil {
+				err = r.checkGuards(snapshot)
+			}
+		}
 	}
 	if err != nil {
 		return nil, err
 	} else if kept {
-		return r.client.KeptXattr(r.ctx, r.node.ID, snapshot, attribute)
+		return r.client.KeptXattr(r.ctx, client.Node{Ino: cmp.Or(snapshot.Forerunner, r.node.ID.Ino)}, snapshot, attribute)
 	}
 	return r.client.InheritedXattr(r.ctx, r.node.ID, snapshot, attribute)
 }

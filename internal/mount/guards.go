@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -35,15 +36,15 @@ func (r *request) checkInherited(ctx context.Context, name string, found client.
 	if !mayBeInherited || found.Snapshot == 0 || r.caller.Uid == 0 {
 		return nil
 	}
-	sequence, dir, err := r.client.SnapshotAt(ctx, client.Place{Dir: r.node.ID, Name: name})
+	snapshot, err := r.client.EntryAt(ctx, client.Place{Dir: r.node.ID, Name: name})
 	if err != nil {
 		return err
-	} else if sequence != found.Snapshot { // The name has passed to another since.
+	} else if snapshot.Sequence != found.Snapshot || cmp.Or(snapshot.Forerunner, r.node.ID.Ino) != found.Ino { // The name has passed to another since.
 		return syscall.ENOENT
 	}
 	inWalk := *r
 	inWalk.ctx = ctx
-	return inWalk.checkGuards(client.Snapshot{Sequence: sequence, Dir: dir})
+	return inWalk.checkGuards(snapshot)
 }
 
 // pathFinder tells which paths from the root a caller could walk, for listings of paths.

@@ -147,6 +147,9 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
 		plan, err = namespace.For(request.Steps[0], view)
 	}
+	if err == nil && l.isAtLevelThree() {
+		err = view.handOnHistories(plan, request.Steps[0])
+	}
 	if err == nil {
 		err = l.prepareAll(attempt, plan, decision, request, view.position)
 	}

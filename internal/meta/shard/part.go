@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -189,9 +190,10 @@ func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) 
 
 func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	inode := u.Edit(realm.Ino(edit.Ino))
-	u.countRewrite(inode, u.replacedBy(edit, part))
+	u.countRewrite(inode, cmp.Or(edit.Replaced, u.replacedBy(edit, part)))
 	u.changeLink(inode, edit, part.Time)
 	u.fillVacancy(inode, part)
+	follow(inode, edit.Follows)
 	u.putInode(inode)
 	return inode
 }

@@ -236,6 +236,11 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		if u.Level == level.Disk5 {
 			inode.Context = nil
 		}
+		if job.Undo == nil { // A clone has had no path before.
+			inode.Forerunners = nil
+		} else if job.ListsForerunners && from.IsDir() && u.Inode(from, realm.Live).GetLinks() == 0 {
+			addForerunners(inode, edit.From)
+		}
 		if inode.Tag != 0 { // Two copies of one original must differ too.
 			inode.Tag ^= uint64(job.Time) << 1
 		}
@@ -300,6 +305,9 @@ func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) bool {
 	inode := u.Inode(dir, realm.Live)
 	if inode == nil {
 		return false
+	}
+	if job.ListsForerunners && (realm.Ino(edit.Entry.Ino).IsDir() || realm.Ino(u.Entry(dir, edit.Entry.Name, realm.Live).GetIno()).IsDir()) {
+		kv.Delete(u.state, u.keys.vacancies.Uint(edit.Dir).Bytes(edit.Entry.Name)) // It is an earlier directory's.
 	}
 	if !edit.Touch {
 		u.SetEntry(dir, edit.Entry)

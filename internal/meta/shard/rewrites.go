@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -19,7 +21,7 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 		return
 	}
 	file.WrittenIndex, file.Patches = u.totals.Index, 0
-	file.Removals, file.RemovedIndex = replaced.Removals, replaced.RemovedIndex
+	file.Removals, file.RemovedIndex, file.RemovedTime = replaced.Removals, replaced.RemovedIndex, replaced.RemovedTime
 	switch {
 	case replaced.Size == 0: // It was a placeholder, or its truncation has been counted.
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites, replaced.ReplacedSize
@@ -65,21 +67,37 @@ func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
 	isRenamed := func(other *pb.Part_EntryEdit) bool {
 		return other.Entry.Ino == edit.Was && !bytes.Contains(other.Entry.Name, name)
 	}
-	if u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed) {
-		return
+	switch {
+	case edit.Leaves.GetRemovals() > 0 || len(edit.Leaves.GetForerunners()) > 0:
+		u.putVacancy(edit, proto.CloneOf(edit.Leaves))
+	case edit.Leaves != nil:
+		kv.Delete(u.state, u.keys.vacancies.Uint(edit.Dir).Bytes(name))
+	case u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed):
+	default:
+		if vacancy := vacancyOf(u.Inode(was, realm.Live)); vacancy != nil {
+			u.putVacancy(edit, vacancy)
+		}
 	}
-	file := u.Inode(was, realm.Live)
+}
+
+// vacancyOf returns what a file leaves, or nil. It takes nil too.
+func vacancyOf(file *pb.Inode) *pb.Vacancy {
 	if file.GetMode()&syscall.S_IFMT != syscall.S_IFREG || file.Size == 0 && file.Rewrites+file.Removals == 0 {
-		return
+		return nil
 	}
-	u.totals.Vacancies++
-	vacancy := &pb.Vacancy{Number: u.totals.Vacancies, Ino: file.Ino, Index: u.totals.Index, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex}
+	vacancy := &pb.Vacancy{Ino: file.Ino, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex}
 	if file.Size == 0 { // It was a placeholder, or its truncation has been counted.
 		vacancy.Removals, vacancy.Size = vacancy.Removals-1, file.ReplacedSize
 	} else if file.Abandoned {
 		vacancy.Size = 0
 	}
-	place, slot := kv.Key(nil).Uint(edit.Dir).Bytes(name), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
+	return vacancy
+}
+
+func (u *update) putVacancy(edit *pb.Part_EntryEdit, vacancy *pb.Vacancy) {
+	u.totals.Vacancies++
+	vacancy.Number, vacancy.Index = u.totals.Vacancies, u.totals.Index
+	place, slot := kv.Key(nil).Uint(edit.Dir).Bytes(edit.Entry.Name), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
 	var oldest kv.Key
 	kv.Read(u.state, slot, func(value []byte) { oldest = u.keys.vacancies.Bytes(value) })
 	if oldest != nil && kv.Get[pb.Vacancy](u.state, oldest).GetNumber() == vacancy.Number-maxVacancies {
@@ -104,7 +122,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 			continue
 		}
 		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
-			file.Removals, file.RemovedIndex = vacancy.Removals, vacancy.Index
+			file.Removals, file.RemovedIndex, file.RemovedTime = vacancy.Removals, vacancy.Index, vacancy.Time
 			if file.Rewrites == 0 {
 				file.ReplacedSize = vacancy.Size
 			}
@@ -116,6 +134,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
+		file.RemovedTime = history.RemovedTime
 		file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
 		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
 			file.WrittenIndex = 0

@@ -2,8 +2,11 @@ package frames
 
 import (
 	"cmp"
+	"path"
 	"slices"
+	"strings"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -19,6 +22,45 @@ func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
 	}
 	removals := TellingRemovals(t.entries())
 	return s.rewrittenLast(t.counting(func(i int, _ *member) uint32 { return removals[i] }), counted)
+}
+
+// mixtureByDirs is mixtureByCounts for the removals of the directories in which only some of the frames lie.
+func (s *survey) mixtureByDirs(t take, earlier []take) (Ranges, error) {
+	if t = s.countingDirs(t); !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 }) {
+		return Ranges{}, nil
+	}
+	counted := make([]take, len(earlier))
+	for i, then := range earlier {
+		counted[i] = s.countingDirs(then)
+	}
+	return s.mixtureByCounts(t, counted)
+}
+
+// countingDirs returns the take with the history of each frame's own directories in place of the frame's.
+func (s *survey) countingDirs(t take) take {
+	t = t.counting(func(int, *member) uint32 { return 0 })
+	for _, m := range t.frames {
+		m.Rewrites, m.Removals = 0, client.Removals{}
+		for dir := path.Dir(m.path); dir != "." && !t.liesBelow(dir); dir = path.Dir(dir) {
+			l := s.dirs[dir].now
+			if t.snapshot.Sequence != 0 {
+				l = s.dirs[dir].past.at(t.snapshot.Sequence)
+			}
+			if l == nil { // The snapshot was grafted below it.
+				break
+			}
+			if m.Removals.Count += l.self.Removals.Count; l.self.Removals.Time > m.Removals.Time {
+				m.Removals.Time, m.ReplacedSize = l.self.Removals.Time, l.self.ReplacedSize
+			}
+		}
+		// Only times order the directories of a copy.
+		m.Mtime, m.WrittenIndex, m.Amendments = max(m.WrittenAt(), m.Removals.Time), 0, client.Amendments{}
+	}
+	return t
+}
+
+func (t take) liesBelow(dir string) bool {
+	return strings.HasPrefix(t.frames[0].path, dir+"/") && strings.HasPrefix(t.frames[len(t.frames)-1].path, dir+"/")
 }
 
 // TellingRemovals returns how many removals count for each frame of a sequence. One does not if a frame with the fewest
@@ -39,7 +81,10 @@ func TellingRemovals(frames []Entry) []uint32 {
 
 // removedBefore reports whether the last file that had e's name is known to have gone before another was written.
 func (e Entry) removedBefore(other Entry) bool {
-	return e.Removals.Index != 0 && e.Removals.Index < other.WrittenIndex && realm.Ino(e.Ino).Shard() == realm.Ino(other.Ino).Shard()
+	if e.Removals.Index != 0 && realm.Ino(e.Ino).Shard() == realm.Ino(other.Ino).Shard() {
+		return e.Removals.Index < other.WrittenIndex
+	}
+	return e.Removals.Time != 0 && e.Removals.Time < other.WrittenAt()
 }
 
 // counting returns the take with more rewrites for each frame.

@@ -141,10 +141,12 @@ func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges
 	if known || !complete {
 		return Ranges{}, nil
 	}
-	if rewritten, err := s.mixtureByCounts(t, earlier); len(rewritten) > 0 || err != nil {
-		return rewritten, err
+	for _, mixture := range []func(take, []take) (Ranges, error){s.mixtureByCounts, s.mixtureByPatches, s.mixtureByDirs} {
+		if rewritten, err := mixture(t, earlier); len(rewritten) > 0 || err != nil {
+			return rewritten, err
+		}
 	}
-	return s.mixtureByPatches(t, earlier)
+	return Ranges{}, nil
 }
 
 func (s *survey) readEarlier(t take) error {

@@ -22,13 +22,19 @@ type original struct {
 
 // KeepHistory carries the counts of each file that may be a frame, and the order in which its sequence was written.
 func (mountMarks) KeepHistory(source, destination string, written func(name string) bool) error {
-	originals, err := control.Entries(source)
-	copies, otherErr := control.Entries(destination)
+	from, err := control.Entries(source)
+	to, otherErr := control.Entries(destination)
 	if err = errors.Join(err, otherErr); errors.Is(err, control.ErrNotMounted) { // Another file system is mounted within the tree.
 		return nil
 	} else if err != nil {
 		return err
 	}
+	if from.Dir.Removals.Count > to.Dir.Removals.Count {
+		if err := control.SetHistory(destination, "", historyOf(from.Dir)); err != nil {
+			return err
+		}
+	}
+	originals, copies := from.Entries, to.Entries
 	alike, stale := map[string][]original{}, map[string]bool{} // By shape. A stale one has a file from before this run.
 	for _, c := range copies {
 		stale[shapeOf(c.Name)] = stale[shapeOf(c.Name)] || !written(c.Name)
@@ -125,5 +131,5 @@ func historyOf(e frames.Entry) client.History {
 	if total(e) == 0 {
 		return client.History{Amendments: e.Amendments}
 	}
-	return client.History{Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize, Amendments: e.Amendments}
+	return client.History{Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize, RemovedTime: e.Removals.Time, Amendments: e.Amendments}
 }

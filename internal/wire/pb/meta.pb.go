@@ -81,7 +81,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38, 0}
+	return file_meta_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -3570,13 +3570,17 @@ func (x *ShardTotals) GetVacancies() uint64 {
 
 // Vacancy is what a directory remembers of a file that has lost its name, for the next one to get that name.
 type Vacancy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // Counts the shard's vacancies.
-	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // Of the command.
-	Removals      uint32                 `protobuf:"varint,4,opt,name=removals,proto3" json:"removals,omitempty"` // For the next file. It takes in this one's rewrites.
-	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
-	WrittenIndex  uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Number       uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // Counts the shard's vacancies.
+	Ino          uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Index        uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // Of the command.
+	Removals     uint32                 `protobuf:"varint,4,opt,name=removals,proto3" json:"removals,omitempty"` // For the next file. It takes in this one's rewrites.
+	Size         uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
+	WrittenIndex uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	// A shard's own files leave none of these.
+	Time          int64    `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
+	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`             // For the next directory.
+	OwnRemovals   uint32   `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3653,6 +3657,88 @@ func (x *Vacancy) GetWrittenIndex() uint64 {
 	return 0
 }
 
+func (x *Vacancy) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Vacancy) GetForerunners() []uint64 {
+	if x != nil {
+		return x.Forerunners
+	}
+	return nil
+}
+
+func (x *Vacancy) GetOwnRemovals() uint32 {
+	if x != nil {
+		return x.OwnRemovals
+	}
+	return 0
+}
+
+// Vacancy tells what a free name in a directory was left with. Without a name, it tells what an inode would leave.
+type VacancyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VacancyRequest) Reset() {
+	*x = VacancyRequest{}
+	mi := &file_meta_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VacancyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VacancyRequest) ProtoMessage() {}
+
+func (x *VacancyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VacancyRequest.ProtoReflect.Descriptor instead.
+func (*VacancyRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *VacancyRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *VacancyRequest) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *VacancyRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*ShardSession_Lane   `protobuf:"bytes,470,rep,name=lanes,proto3" json:"lanes,omitempty"` // Up to the highest that it has used here.
@@ -3666,7 +3752,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3764,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3777,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -3739,7 +3825,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3837,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3850,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3799,7 +3885,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3897,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3910,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -4033,7 +4119,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4131,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4144,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -4125,7 +4211,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4223,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4236,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -4212,7 +4298,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4310,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4323,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -4307,7 +4393,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4405,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4418,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -4382,7 +4468,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4480,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4493,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -4521,7 +4607,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4619,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4632,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -4590,7 +4676,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4688,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4701,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -4665,7 +4751,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4763,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4776,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -4723,7 +4809,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +4821,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4834,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -4769,7 +4855,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4867,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4880,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -4825,7 +4911,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4923,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +4936,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -4899,7 +4985,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4911,7 +4997,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5044,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5056,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,15 +5089,16 @@ func (x *Decision_Reach) GetShard() uint32 {
 type Part_EntryEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	Was           uint64                 `protobuf:"varint,2,opt,name=was,proto3" json:"was,omitempty"`    // The inode that the name has now, or 0.
-	Entry         *Entry                 `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"` // Removed if its type is 0. With ino 0, the inode being made.
+	Was           uint64                 `protobuf:"varint,2,opt,name=was,proto3" json:"was,omitempty"`        // The inode that the name has now, or 0.
+	Entry         *Entry                 `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`     // Removed if its type is 0. With ino 0, the inode being made.
+	Leaves        *Vacancy               `protobuf:"bytes,762,opt,name=leaves,proto3" json:"leaves,omitempty"` // From level 3 on, if `was` goes and is no file of this shard. See the shard's successors.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5110,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,19 +5147,29 @@ func (x *Part_EntryEdit) GetEntry() *Entry {
 	return nil
 }
 
+func (x *Part_EntryEdit) GetLeaves() *Vacancy {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
 type Part_LinkEdit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // The directory that loses a link to it, or 0.
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
-	Name          []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ino   uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // The directory that loses a link to it, or 0.
+	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
+	Name  []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
+	// From level 3 on, if its shard cannot know what has had the new name: the counts of the file that has it, or else what the last occupant left.
+	Replaced      *Inode   `protobuf:"bytes,762,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Follows       *Vacancy `protobuf:"bytes,763,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5181,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,6 +5225,20 @@ func (x *Part_LinkEdit) GetName() []byte {
 	return nil
 }
 
+func (x *Part_LinkEdit) GetReplaced() *Inode {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Part_LinkEdit) GetFollows() *Vacancy {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
 type Part_Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -5138,7 +5249,7 @@ type Part_Tag struct {
 
 func (x *Part_Tag) Reset() {
 	*x = Part_Tag{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5150,7 +5261,7 @@ func (x *Part_Tag) String() string {
 func (*Part_Tag) ProtoMessage() {}
 
 func (x *Part_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5301,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5202,7 +5313,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5243,7 +5354,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5366,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5413,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5425,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5356,7 +5467,7 @@ type TimelineCommand_Leaving struct {
 
 func (x *TimelineCommand_Leaving) Reset() {
 	*x = TimelineCommand_Leaving{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5368,7 +5479,7 @@ func (x *TimelineCommand_Leaving) String() string {
 func (*TimelineCommand_Leaving) ProtoMessage() {}
 
 func (x *TimelineCommand_Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5414,7 +5525,7 @@ type TimelineCommand_Alerted struct {
 
 func (x *TimelineCommand_Alerted) Reset() {
 	*x = TimelineCommand_Alerted{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5537,7 @@ func (x *TimelineCommand_Alerted) String() string {
 func (*TimelineCommand_Alerted) ProtoMessage() {}
 
 func (x *TimelineCommand_Alerted) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5572,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5584,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5625,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5637,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5567,7 +5678,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5690,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5737,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5749,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +5838,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +5850,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5778,7 +5889,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +5901,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +5933,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +5945,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5867,7 +5978,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +5990,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5921,7 +6032,7 @@ type ShardCommand_ListTerms struct {
 
 func (x *ShardCommand_ListTerms) Reset() {
 	*x = ShardCommand_ListTerms{}
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6044,7 @@ func (x *ShardCommand_ListTerms) String() string {
 func (*ShardCommand_ListTerms) ProtoMessage() {}
 
 func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6091,7 @@ type ShardCommand_Reported struct {
 
 func (x *ShardCommand_Reported) Reset() {
 	*x = ShardCommand_Reported{}
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5992,7 +6103,7 @@ func (x *ShardCommand_Reported) String() string {
 func (*ShardCommand_Reported) ProtoMessage() {}
 
 func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,7 +6138,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6039,7 +6150,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6093,7 +6204,7 @@ type ShardCommand_Reported_Part struct {
 
 func (x *ShardCommand_Reported_Part) Reset() {
 	*x = ShardCommand_Reported_Part{}
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6105,7 +6216,7 @@ func (x *ShardCommand_Reported_Part) String() string {
 func (*ShardCommand_Reported_Part) ProtoMessage() {}
 
 func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6145,7 +6256,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6157,7 +6268,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6170,7 +6281,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30, 0}
+	return file_meta_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -6202,7 +6313,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6214,7 +6325,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6227,7 +6338,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -6289,7 +6400,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6301,7 +6412,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6314,7 +6425,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 1}
+	return file_meta_proto_rawDescGZIP(), []int{33, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -6337,7 +6448,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[69]
+	mi := &file_meta_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6460,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[69]
+	mi := &file_meta_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6473,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 2}
+	return file_meta_proto_rawDescGZIP(), []int{33, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -6453,23 +6564,26 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xdb\x03\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xe2\x04\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
 	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
 	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1aU\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1a\x80\x01\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x1aT\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12)\n" +
+	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\xae\x01\n" +
 	"\bLinkEdit\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04name\x18( \x01(\fR\x04name\x1a)\n" +
+	"\x04name\x18( \x01(\fR\x04name\x12+\n" +
+	"\breplaced\x18\xfa\x05 \x01(\v2\x0e.realmfs.InodeR\breplaced\x12+\n" +
+	"\afollows\x18\xfb\x05 \x01(\v2\x10.realmfs.VacancyR\afollows\x1a)\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +
@@ -6757,14 +6871,21 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\x9e\x01\n" +
+	"\a_intact\"\xfa\x01\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bremovals\x18\x04 \x01(\rR\bremovals\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12#\n" +
-	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\"\xa9\x02\n" +
+	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\x12\x13\n" +
+	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x12!\n" +
+	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12\"\n" +
+	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovals\"_\n" +
+	"\x0eVacancyRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"\xa9\x02\n" +
 	"\fShardSession\x121\n" +
 	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
@@ -6906,7 +7027,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6939,245 +7060,250 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand)(nil),                   // 28: realmfs.ShardCommand
 	(*ShardTotals)(nil),                    // 29: realmfs.ShardTotals
 	(*Vacancy)(nil),                        // 30: realmfs.Vacancy
-	(*ShardSession)(nil),                   // 31: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 32: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 33: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 34: realmfs.EraStart
-	(*Mend)(nil),                           // 35: realmfs.Mend
-	(*ShardMend)(nil),                      // 36: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 37: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 38: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 39: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 40: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 41: realmfs.TreeLink
-	(*Locks)(nil),                          // 42: realmfs.Locks
-	(*Remains)(nil),                        // 43: realmfs.Remains
-	(*Relayed)(nil),                        // 44: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 45: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 46: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 47: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 48: realmfs.Part.LinkEdit
-	(*Part_Tag)(nil),                       // 49: realmfs.Part.Tag
-	(*Seed_Mark)(nil),                      // 50: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 51: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 52: realmfs.TimelineCommand.Replan
-	(*TimelineCommand_Leaving)(nil),        // 53: realmfs.TimelineCommand.Leaving
-	(*TimelineCommand_Alerted)(nil),        // 54: realmfs.TimelineCommand.Alerted
-	(*TimelineDir_Branches)(nil),           // 55: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 56: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 57: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 58: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 59: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 60: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 61: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 62: realmfs.ShardCommand.Void
-	(*ShardCommand_ListTerms)(nil),         // 63: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Reported)(nil),          // 64: realmfs.ShardCommand.Reported
-	(*ShardCommand_Delivered_Stretch)(nil), // 65: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardCommand_Reported_Part)(nil),     // 66: realmfs.ShardCommand.Reported.Part
-	(*ShardSession_Lane)(nil),              // 67: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 68: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 69: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 70: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 71: realmfs.Snapshot
-	(*MapChange)(nil),                      // 72: realmfs.MapChange
-	(*Quota)(nil),                          // 73: realmfs.Quota
-	(*Backups)(nil),                        // 74: realmfs.Backups
-	(*Restore)(nil),                        // 75: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 76: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 77: realmfs.EditCounts
-	(*Inode)(nil),                          // 78: realmfs.Inode
-	(*Changes)(nil),                        // 79: realmfs.Changes
-	(*Reservation)(nil),                    // 80: realmfs.Reservation
-	(*Header)(nil),                         // 81: realmfs.Header
-	(*LogPoint)(nil),                       // 82: realmfs.LogPoint
-	(*Holder)(nil),                         // 83: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 84: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 85: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 86: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 87: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 88: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 89: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 90: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 91: realmfs.KeepRequest
-	(*Chore)(nil),                          // 92: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 93: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 94: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 95: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 96: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 97: realmfs.Recovery
-	(*Session)(nil),                        // 98: realmfs.Session
-	(*Place)(nil),                          // 99: realmfs.Place
-	(*Schedule)(nil),                       // 100: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 101: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 102: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 103: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 104: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 105: realmfs.StripeCommand
-	(*Mark)(nil),                           // 106: realmfs.Mark
-	(*Outcome)(nil),                        // 107: realmfs.Outcome
-	(*Empty)(nil),                          // 108: realmfs.Empty
-	(*TreeEdit)(nil),                       // 109: realmfs.TreeEdit
-	(*Lock)(nil),                           // 110: realmfs.Lock
-	(*Entry)(nil),                          // 111: realmfs.Entry
+	(*VacancyRequest)(nil),                 // 31: realmfs.VacancyRequest
+	(*ShardSession)(nil),                   // 32: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 33: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 34: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 35: realmfs.EraStart
+	(*Mend)(nil),                           // 36: realmfs.Mend
+	(*ShardMend)(nil),                      // 37: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 38: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 39: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 40: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 41: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 42: realmfs.TreeLink
+	(*Locks)(nil),                          // 43: realmfs.Locks
+	(*Remains)(nil),                        // 44: realmfs.Remains
+	(*Relayed)(nil),                        // 45: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 46: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 47: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 48: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 49: realmfs.Part.LinkEdit
+	(*Part_Tag)(nil),                       // 50: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 51: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 52: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 53: realmfs.TimelineCommand.Replan
+	(*TimelineCommand_Leaving)(nil),        // 54: realmfs.TimelineCommand.Leaving
+	(*TimelineCommand_Alerted)(nil),        // 55: realmfs.TimelineCommand.Alerted
+	(*TimelineDir_Branches)(nil),           // 56: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 57: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 58: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 59: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 60: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 61: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 62: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 63: realmfs.ShardCommand.Void
+	(*ShardCommand_ListTerms)(nil),         // 64: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Reported)(nil),          // 65: realmfs.ShardCommand.Reported
+	(*ShardCommand_Delivered_Stretch)(nil), // 66: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardCommand_Reported_Part)(nil),     // 67: realmfs.ShardCommand.Reported.Part
+	(*ShardSession_Lane)(nil),              // 68: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 69: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 70: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 71: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 72: realmfs.Snapshot
+	(*MapChange)(nil),                      // 73: realmfs.MapChange
+	(*Quota)(nil),                          // 74: realmfs.Quota
+	(*Backups)(nil),                        // 75: realmfs.Backups
+	(*Restore)(nil),                        // 76: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 77: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 78: realmfs.EditCounts
+	(*Inode)(nil),                          // 79: realmfs.Inode
+	(*Changes)(nil),                        // 80: realmfs.Changes
+	(*Reservation)(nil),                    // 81: realmfs.Reservation
+	(*Header)(nil),                         // 82: realmfs.Header
+	(*LogPoint)(nil),                       // 83: realmfs.LogPoint
+	(*Holder)(nil),                         // 84: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 85: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 86: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 87: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 88: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 89: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 90: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 91: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 92: realmfs.KeepRequest
+	(*Chore)(nil),                          // 93: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 94: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 95: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 96: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 97: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 98: realmfs.Recovery
+	(*Session)(nil),                        // 99: realmfs.Session
+	(*Place)(nil),                          // 100: realmfs.Place
+	(*Schedule)(nil),                       // 101: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 102: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 103: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 104: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 105: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 106: realmfs.StripeCommand
+	(*Mark)(nil),                           // 107: realmfs.Mark
+	(*Outcome)(nil),                        // 108: realmfs.Outcome
+	(*Empty)(nil),                          // 109: realmfs.Empty
+	(*TreeEdit)(nil),                       // 110: realmfs.TreeEdit
+	(*Lock)(nil),                           // 111: realmfs.Lock
+	(*Entry)(nil),                          // 112: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	71,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	72,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	72,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	73,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	73,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	36,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	74,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	37,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	71,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	74,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	75,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	45,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	76,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	77,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	72,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	75,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	76,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	46,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	77,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	78,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	45,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	78,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
-	46,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	47,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	48,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	79,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
-	49,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	80,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	46,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	79,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	47,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	48,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	49,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	80,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	50,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	81,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
 	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	81,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	82,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	50,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	82,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	82,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	51,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	83,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	83,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
-	34,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	82,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	50,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	50,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	45,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	71,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	51,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	72,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	73,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	81,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
-	81,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	83,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	54,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
-	84,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	85,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	86,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	87,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	35,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
+	83,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	51,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	51,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	46,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	72,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	52,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	73,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
+	74,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	82,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	82,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	84,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	55,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	85,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	86,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	87,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	88,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 49: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	88,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	52,  // 51: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	89,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	90,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	91,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	89,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	53,  // 51: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	90,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	91,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	92,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	21,  // 55: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	92,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	93,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	94,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	33,  // 59: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	95,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	96,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	53,  // 62: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	93,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	94,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	95,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	34,  // 59: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	96,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	97,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	54,  // 62: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
 	20,  // 63: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	82,  // 64: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	97,  // 65: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	74,  // 66: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	98,  // 67: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	83,  // 64: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	98,  // 65: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	75,  // 66: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	99,  // 67: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 68: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	20,  // 69: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	55,  // 70: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	56,  // 71: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	76,  // 72: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	71,  // 73: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	56,  // 70: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	57,  // 71: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	77,  // 72: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	72,  // 73: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 74: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	71,  // 75: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	99,  // 76: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	99,  // 77: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	72,  // 75: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	100, // 76: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	100, // 77: realmfs.RestoreRecord.target:type_name -> realmfs.Place
 	14,  // 78: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	71,  // 79: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	71,  // 80: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	72,  // 79: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	72,  // 80: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	14,  // 81: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	100, // 82: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	71,  // 83: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	83,  // 84: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	101, // 82: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	72,  // 83: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	84,  // 84: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	12,  // 85: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	101, // 86: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	102, // 86: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	8,   // 87: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	58,  // 88: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	60,  // 89: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	61,  // 90: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	102, // 91: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	82,  // 92: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	103, // 93: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	62,  // 94: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	104, // 95: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	104, // 96: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	105, // 97: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	63,  // 98: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	64,  // 99: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	106, // 100: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	50,  // 101: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	67,  // 102: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 103: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	107, // 104: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	70,  // 105: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	69,  // 106: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	68,  // 107: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	35,  // 108: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	108, // 109: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	75,  // 110: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	82,  // 111: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	82,  // 112: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	72,  // 113: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	73,  // 114: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	74,  // 115: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	109, // 116: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	71,  // 117: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	71,  // 118: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	36,  // 119: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	45,  // 120: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 121: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	71,  // 122: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	78,  // 123: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	81,  // 124: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	72,  // 125: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	76,  // 126: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	71,  // 127: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	81,  // 128: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 129: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	47,  // 130: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	78,  // 131: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	45,  // 132: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	71,  // 133: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	110, // 134: realmfs.Locks.locks:type_name -> realmfs.Lock
-	78,  // 135: realmfs.Remains.inode:type_name -> realmfs.Inode
-	83,  // 136: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	111, // 137: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 138: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	72,  // 139: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	57,  // 140: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	80,  // 141: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	59,  // 142: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	65,  // 143: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	66,  // 144: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	73,  // 145: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 146: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	72,  // 147: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	76,  // 148: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	99,  // 149: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	36,  // 150: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	151, // [151:151] is the sub-list for method output_type
-	151, // [151:151] is the sub-list for method input_type
-	151, // [151:151] is the sub-list for extension type_name
-	151, // [151:151] is the sub-list for extension extendee
-	0,   // [0:151] is the sub-list for field type_name
+	59,  // 88: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	61,  // 89: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	62,  // 90: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	103, // 91: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	83,  // 92: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	104, // 93: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	63,  // 94: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	105, // 95: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	105, // 96: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	106, // 97: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	64,  // 98: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	65,  // 99: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	107, // 100: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	51,  // 101: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	82,  // 102: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 103: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 104: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	108, // 105: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 106: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 107: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 108: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	36,  // 109: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	109, // 110: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	76,  // 111: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	83,  // 112: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	83,  // 113: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 114: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 115: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 116: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	110, // 117: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 118: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 119: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	37,  // 120: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	46,  // 121: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 122: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 123: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 124: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	82,  // 125: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 126: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	77,  // 127: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 128: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	82,  // 129: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 130: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	48,  // 131: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 132: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	46,  // 133: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 134: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	111, // 135: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 136: realmfs.Remains.inode:type_name -> realmfs.Inode
+	84,  // 137: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	112, // 138: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	30,  // 139: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 140: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	30,  // 141: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	5,   // 142: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 143: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 144: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	81,  // 145: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 146: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 147: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 148: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 149: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 150: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 151: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	77,  // 152: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	100, // 153: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	37,  // 154: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	155, // [155:155] is the sub-list for method output_type
+	155, // [155:155] is the sub-list for method input_type
+	155, // [155:155] is the sub-list for extension type_name
+	155, // [155:155] is the sub-list for extension extendee
+	0,   // [0:155] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -7265,7 +7391,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Count)(nil),
 	}
 	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[32].OneofWrappers = []any{
+	file_meta_proto_msgTypes[33].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -7278,14 +7404,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1220,6 +1220,7 @@ type SnapshotsRequest struct {
 	BesidesIn     uint64 `protobuf:"varint,761,opt,name=besides_in,json=besidesIn,proto3" json:"besides_in,omitempty"` // If set, without the ancestors' snapshots in which it had this parent.
 	After         uint64 `protobuf:"varint,331,opt,name=after,proto3" json:"after,omitempty"`                          // Only those with a higher sequence.
 	Limit         uint32 `protobuf:"varint,332,opt,name=limit,proto3" json:"limit,omitempty"`                          // At most so many, unless it is 0. A page may be shorter in any case.
+	Forerunner    uint64 `protobuf:"varint,762,opt,name=forerunner,proto3" json:"forerunner,omitempty"`                // Those that hold this one of the directory's Inode.forerunners, instead.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1321,13 @@ func (x *SnapshotsRequest) GetAfter() uint64 {
 func (x *SnapshotsRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *SnapshotsRequest) GetForerunner() uint64 {
+	if x != nil {
+		return x.Forerunner
 	}
 	return 0
 }
@@ -5349,6 +5357,7 @@ type SetAttr_History struct {
 	WrittenMtime  int64                  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
 	PatchedIndex  uint64                 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"` // Only in logs from before patches.
 	Patches       uint32                 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
+	RemovedTime   int64                  `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"` // Only with it does a directory get the history.
 	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
 	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
 	Unordered     bool                   `protobuf:"varint,4,opt,name=unordered,proto3" json:"unordered,omitempty"` // Its written_index becomes unknown instead.
@@ -5410,6 +5419,13 @@ func (x *SetAttr_History) GetPatchedIndex() uint64 {
 func (x *SetAttr_History) GetPatches() uint32 {
 	if x != nil {
 		return x.Patches
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetRemovedTime() int64 {
+	if x != nil {
+		return x.RemovedTime
 	}
 	return 0
 }
@@ -5700,7 +5716,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
-	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xa8\x02\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xc9\x02\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -5712,7 +5728,10 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"besides_in\x18\xf9\x05 \x01(\x04R\tbesidesIn\x12\x15\n" +
 	"\x05after\x18\xcb\x02 \x01(\x04R\x05after\x12\x15\n" +
-	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\"r\n" +
+	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\x12\x1f\n" +
+	"\n" +
+	"forerunner\x18\xfa\x05 \x01(\x04R\n" +
+	"forerunner\"r\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
@@ -5888,7 +5907,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xfc\x05\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xa0\x06\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5904,12 +5923,13 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xeb\x01\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\x8f\x02\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
 	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x19\n" +
-	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12\x1a\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12\"\n" +
+	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
 	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +
 	"\tunordered\x18\x04 \x01(\bR\tunorderedB\a\n" +
