@@ -52,9 +52,11 @@ type Config struct {
 	Keep time.Duration
 	// Overwrite lets the first transfer replace changes that others have made at the destination.
 	Overwrite bool
-	Workers   int
-	Log       *slog.Logger
-	Progress  *Progress
+	// Once says that no later snapshot will be sent, so Overwrite cannot wait for one.
+	Once     bool
+	Workers  int
+	Log      *slog.Logger
+	Progress *Progress
 }
 
 // Mirror is not safe for concurrent use, but its Progress is.
@@ -169,7 +171,9 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 	if err := m.tidy(history, base, pending); err != nil {
 		return false, err
 	}
-	if len(pending) == 0 {
+	if len(pending) == 0 && m.Overwrite && m.Once {
+		return false, m.resend(ctx, history.Destination, base)
+	} else if len(pending) == 0 {
 		return true, nil
 	}
 	if early, err := m.mayOvertake(pending[0], base.Source, history.Source); err != nil || early {

@@ -409,6 +409,7 @@ type Recovered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tried         []uint64               `protobuf:"varint,1,rep,packed,name=tried,proto3" json:"tried,omitempty"` // The rollbacks that the recovery has repeated, or has given up.
 	More          bool                   `protobuf:"varint,330,opt,name=more,proto3" json:"more,omitempty"`        // The next event has more of those, so the recovery is not over yet.
+	Shelved       []*RestoreTrace        `protobuf:"bytes,900,rep,name=shelved,proto3" json:"shelved,omitempty"`   // Numbers, with `cut_short` and the shelf that each has from now on, if any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *Recovered) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Recovered) GetShelved() []*RestoreTrace {
+	if x != nil {
+		return x.Shelved
+	}
+	return nil
 }
 
 // Restoring is news of a rollback or a clone.
@@ -4666,7 +4674,7 @@ func (x *SurveyRequest) GetSnapshot() uint64 {
 type SurveyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // Without `was`.
-	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names and parents only.
+	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names, parents and tags only.
 	Tree          []*Decision_Move       `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Resume        []byte                 `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
@@ -6438,6 +6446,7 @@ func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
 // SetAside renames the target of a rollback or a clone that stays half done.
 type RecoveryStep_SetAside struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shelve        bool                   `protobuf:"varint,900,opt,name=shelve,proto3" json:"shelve,omitempty"` // The shards keep the restore's trace.
 	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
 	From          *Place                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            []byte                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
@@ -6474,6 +6483,13 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{33, 2}
+}
+
+func (x *RecoveryStep_SetAside) GetShelve() bool {
+	if x != nil {
+		return x.Shelve
+	}
+	return false
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -6531,10 +6547,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Opened\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\x06R\n" +
-	"credential\"6\n" +
+	"credential\"h\n" +
 	"\tRecovered\x12\x14\n" +
 	"\x05tried\x18\x01 \x03(\x04R\x05tried\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xc7\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\x120\n" +
+	"\ashelved\x18\x84\a \x03(\v2\x15.realmfs.RestoreTraceR\ashelved\"\xc7\x01\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x124\n" +
@@ -6898,7 +6915,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xbf\a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xd8\a\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -6922,8 +6939,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1d\n" +
 	"\tpostponed\x18\xbe\x01 \x03(\x04R\tpostponedJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
 	"\aStopped\x12-\n" +
-	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x82\x01\n" +
-	"\bSetAside\x12\x18\n" +
+	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x9b\x01\n" +
+	"\bSetAside\x12\x17\n" +
+	"\x06shelve\x18\x84\a \x01(\bR\x06shelve\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\"\n" +
 	"\x04from\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12(\n" +
@@ -7105,8 +7123,8 @@ var file_meta_proto_goTypes = []any{
 	(*MapChange)(nil),                      // 73: realmfs.MapChange
 	(*Quota)(nil),                          // 74: realmfs.Quota
 	(*Backups)(nil),                        // 75: realmfs.Backups
-	(*Restore)(nil),                        // 76: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 77: realmfs.RestoreTrace
+	(*RestoreTrace)(nil),                   // 76: realmfs.RestoreTrace
+	(*Restore)(nil),                        // 77: realmfs.Restore
 	(*EditCounts)(nil),                     // 78: realmfs.EditCounts
 	(*Inode)(nil),                          // 79: realmfs.Inode
 	(*Changes)(nil),                        // 80: realmfs.Changes
@@ -7154,156 +7172,157 @@ var file_meta_proto_depIdxs = []int32{
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
 	72,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
 	75,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	76,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	46,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	77,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	78,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
-	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	46,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	79,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
-	47,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	48,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	49,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	80,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
-	50,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	81,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
-	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	82,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	51,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	83,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	83,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
-	35,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	83,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	51,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	51,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	46,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	72,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	52,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	73,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	74,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	82,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
-	82,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	84,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	55,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
-	85,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	86,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	87,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	88,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 49: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	89,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	53,  // 51: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	90,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	91,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	92,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	21,  // 55: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	93,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	94,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	95,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	34,  // 59: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	96,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	97,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	54,  // 62: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
-	20,  // 63: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	83,  // 64: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	98,  // 65: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	75,  // 66: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	99,  // 67: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 68: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	20,  // 69: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	56,  // 70: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	57,  // 71: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	77,  // 72: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	72,  // 73: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 74: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	72,  // 75: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	100, // 76: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	100, // 77: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 78: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	72,  // 79: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	72,  // 80: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 81: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	101, // 82: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	72,  // 83: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	84,  // 84: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 85: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	102, // 86: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 87: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	59,  // 88: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	61,  // 89: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	62,  // 90: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	103, // 91: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	83,  // 92: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	104, // 93: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	63,  // 94: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	105, // 95: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	105, // 96: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	106, // 97: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	64,  // 98: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	65,  // 99: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	107, // 100: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	51,  // 101: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	82,  // 102: realmfs.VacancyRequest.header:type_name -> realmfs.Header
-	68,  // 103: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 104: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	108, // 105: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	71,  // 106: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	70,  // 107: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	69,  // 108: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	36,  // 109: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	109, // 110: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	76,  // 111: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	83,  // 112: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	83,  // 113: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	73,  // 114: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	74,  // 115: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	75,  // 116: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	110, // 117: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	72,  // 118: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	72,  // 119: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	37,  // 120: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	46,  // 121: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 122: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	72,  // 123: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	79,  // 124: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	82,  // 125: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	73,  // 126: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	77,  // 127: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	72,  // 128: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	82,  // 129: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 130: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	48,  // 131: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	79,  // 132: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	46,  // 133: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	72,  // 134: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	111, // 135: realmfs.Locks.locks:type_name -> realmfs.Lock
-	79,  // 136: realmfs.Remains.inode:type_name -> realmfs.Inode
-	84,  // 137: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	112, // 138: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	30,  // 139: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
-	79,  // 140: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
-	30,  // 141: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
-	5,   // 142: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	73,  // 143: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	58,  // 144: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	81,  // 145: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	60,  // 146: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	66,  // 147: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	67,  // 148: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	74,  // 149: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 150: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	73,  // 151: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	77,  // 152: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	100, // 153: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	37,  // 154: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	155, // [155:155] is the sub-list for method output_type
-	155, // [155:155] is the sub-list for method input_type
-	155, // [155:155] is the sub-list for extension type_name
-	155, // [155:155] is the sub-list for extension extendee
-	0,   // [0:155] is the sub-list for field type_name
+	76,  // 10: realmfs.Recovered.shelved:type_name -> realmfs.RestoreTrace
+	77,  // 11: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	46,  // 12: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	76,  // 13: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	78,  // 14: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	5,   // 15: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	46,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	79,  // 17: realmfs.Decision.made:type_name -> realmfs.Inode
+	47,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	48,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	49,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	80,  // 21: realmfs.Part.changes:type_name -> realmfs.Changes
+	50,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	81,  // 23: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	5,   // 24: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 25: realmfs.Prepared.part:type_name -> realmfs.Part
+	82,  // 26: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 27: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	51,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	83,  // 29: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	83,  // 30: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 31: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 32: realmfs.Events.seed:type_name -> realmfs.Seed
+	35,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
+	83,  // 34: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	51,  // 35: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	51,  // 36: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	46,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	72,  // 38: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	52,  // 39: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	73,  // 40: realmfs.Seed.map:type_name -> realmfs.MapChange
+	74,  // 41: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	82,  // 42: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	82,  // 43: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	84,  // 44: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	55,  // 45: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	85,  // 46: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	86,  // 47: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	87,  // 48: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	88,  // 49: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 50: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	89,  // 51: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	53,  // 52: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	90,  // 53: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	91,  // 54: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	92,  // 55: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	21,  // 56: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	93,  // 57: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	94,  // 58: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	95,  // 59: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	34,  // 60: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	96,  // 61: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	97,  // 62: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	54,  // 63: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	20,  // 64: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	83,  // 65: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	98,  // 66: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	75,  // 67: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	99,  // 68: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 69: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	20,  // 70: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	56,  // 71: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	57,  // 72: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	76,  // 73: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	72,  // 74: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 75: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	72,  // 76: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	100, // 77: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	100, // 78: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 79: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	72,  // 80: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	72,  // 81: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 82: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	101, // 83: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	72,  // 84: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	84,  // 85: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 86: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	102, // 87: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 88: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	59,  // 89: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	61,  // 90: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	62,  // 91: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	103, // 92: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	83,  // 93: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	104, // 94: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	63,  // 95: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	105, // 96: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	105, // 97: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	106, // 98: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	64,  // 99: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	65,  // 100: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	107, // 101: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	51,  // 102: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	82,  // 103: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 104: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 105: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	108, // 106: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 107: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 108: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 109: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	36,  // 110: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	109, // 111: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	77,  // 112: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	83,  // 113: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	83,  // 114: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 115: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 116: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 117: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	110, // 118: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 119: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 120: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	37,  // 121: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	46,  // 122: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 123: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 124: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 125: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	82,  // 126: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 127: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 128: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 129: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	82,  // 130: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 131: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	48,  // 132: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 133: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	46,  // 134: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 135: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	111, // 136: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 137: realmfs.Remains.inode:type_name -> realmfs.Inode
+	84,  // 138: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	112, // 139: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	30,  // 140: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 141: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	30,  // 142: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	5,   // 143: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 144: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 145: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	81,  // 146: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 147: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 148: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 149: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 150: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 151: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 152: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 153: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	100, // 154: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	37,  // 155: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	156, // [156:156] is the sub-list for method output_type
+	156, // [156:156] is the sub-list for method input_type
+	156, // [156:156] is the sub-list for extension type_name
+	156, // [156:156] is the sub-list for extension extendee
+	0,   // [0:156] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
