@@ -104,6 +104,8 @@ type Removals struct {
 	Count uint32 // It takes in their rewrites.
 	Index uint64 // Places the last removal among the shard's values of WrittenIndex. It is 0 if that is unknown.
 	Time  int64  // Of the last removal, if that was of a directory or of another shard's file, and otherwise 0.
+	// Previous is when the last contents under its name were written, however they went, or 0 if that is unknown.
+	Previous int64
 }
 
 // Removals is zero for a file that got its name before format level 3. ReplacedSize counts those files too.

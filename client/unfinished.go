@@ -92,6 +92,13 @@ func (f *File) Abandon(ctx context.Context, counts func(name string) bool) {
 	}
 }
 
+// NewestName returns the name of the file's newest link, or "" if that is not known.
+func (f *File) NewestName() string {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return string(f.inode.Record().GetName())
+}
+
 // MayHaveWritten reports whether the handle has changed the file, or a write-back counts against it.
 func (f *File) MayHaveWritten() bool {
 	f.client.mu.Lock()
@@ -142,6 +149,7 @@ type History struct {
 	Rewrites, Removals uint32
 	ReplacedSize       uint64
 	RemovedTime        int64      `json:",omitzero"` // A directory needs it.
+	Previous           int64      `json:",omitzero"`
 	Amendments         Amendments `json:",omitzero"`
 	Unordered          bool       // Its WrittenIndex is to be 0, so that only its mtime places it among other files.
 }
@@ -154,7 +162,7 @@ func (c *Client) SetHistory(ctx context.Context, node Node, history History) err
 	}
 	request := &pb.SetAttr{Ino: node.Ino, Owner: requiredOwner(ctx), History: &pb.SetAttr_History{
 		Rewrites: history.Rewrites, Removals: history.Removals, ReplacedSize: history.ReplacedSize, Unordered: history.Unordered,
-		WrittenMtime: history.Amendments.WrittenMtime, Patches: history.Amendments.Patches, RemovedTime: history.RemovedTime,
+		WrittenMtime: history.Amendments.WrittenMtime, Patches: history.Amendments.Patches, RemovedTime: history.RemovedTime, PreviousMtime: history.Previous,
 	}}
 	return c.submit(ctx, c.operation(&pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }

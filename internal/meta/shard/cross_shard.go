@@ -27,6 +27,10 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if slices.ContainsFunc(request.Steps, func(step *pb.Step) bool { return len(step.GetReceiving()) > wire.MaxReceiving }) {
 		return nil, errManyReservations
 	}
+	dates := l.isAtLevelThree()
+	for _, step := range request.Steps {
+		step.DatesPredecessors = dates
+	}
 	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
 	}

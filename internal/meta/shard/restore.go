@@ -192,6 +192,7 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 		case *pb.Edit_Copy_:
 			budget -= u.copyInode(job, what.Copy, budget)
 		case *pb.Edit_Name_:
+			u.dropVacancy(job, what.Name)
 			if dir := what.Name.Dir; rewritten[dir] && !what.Name.Touch { // Once for each command is enough for the directory's inode.
 				u.SetEntry(realm.Ino(dir), what.Name.Entry)
 			} else {
@@ -305,9 +306,6 @@ func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) bool {
 	inode := u.Inode(dir, realm.Live)
 	if inode == nil {
 		return false
-	}
-	if job.ListsForerunners && (realm.Ino(edit.Entry.Ino).IsDir() || realm.Ino(u.Entry(dir, edit.Entry.Name, realm.Live).GetIno()).IsDir()) {
-		kv.Delete(u.state, u.keys.vacancies.Uint(edit.Dir).Bytes(edit.Entry.Name)) // It is an earlier directory's.
 	}
 	if !edit.Touch {
 		u.SetEntry(dir, edit.Entry)

@@ -16,12 +16,15 @@ import (
 
 // countRewrite records in a file that its contents take the place of all those of `replaced`, which may
 // be the file itself or nil. That lets the check of frames notice half a second take when no snapshot has the first.
-func (u *update) countRewrite(file, replaced *pb.Inode) {
+func (u *update) countRewrite(file, replaced *pb.Inode, dates bool) {
 	if u.level() < level.Two || replaced.GetMode()&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
 	file.WrittenIndex, file.Patches = u.totals.Index, 0
 	file.Removals, file.RemovedIndex, file.RemovedTime = replaced.Removals, replaced.RemovedIndex, replaced.RemovedTime
+	if file.PreviousMtime = previousAfter(replaced); !dates {
+		file.PreviousMtime = 0
+	}
 	switch {
 	case replaced.Size == 0: // It was a placeholder, or its truncation has been counted.
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites, replaced.ReplacedSize
@@ -30,6 +33,14 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 	default:
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites+1, replaced.Size
 	}
+}
+
+// previousAfter returns Inode.previous_mtime for what takes a file's place.
+func previousAfter(file *pb.Inode) int64 {
+	if file.Size == 0 || file.Abandoned {
+		return file.PreviousMtime
+	}
+	return cmp.Or(file.WrittenMtime, file.Mtime)
 }
 
 // noteWriting places a change in the order of the shard's files. An amendment leaves its file where it was.
@@ -75,6 +86,9 @@ func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
 	case u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed):
 	default:
 		if vacancy := vacancyOf(u.Inode(was, realm.Live)); vacancy != nil {
+			if !part.DatesPredecessors {
+				vacancy.PreviousMtime = 0
+			}
 			u.putVacancy(edit, vacancy)
 		}
 	}
@@ -85,7 +99,7 @@ func vacancyOf(file *pb.Inode) *pb.Vacancy {
 	if file.GetMode()&syscall.S_IFMT != syscall.S_IFREG || file.Size == 0 && file.Rewrites+file.Removals == 0 {
 		return nil
 	}
-	vacancy := &pb.Vacancy{Ino: file.Ino, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex}
+	vacancy := &pb.Vacancy{Ino: file.Ino, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex, PreviousMtime: previousAfter(file)}
 	if file.Size == 0 { // It was a placeholder, or its truncation has been counted.
 		vacancy.Removals, vacancy.Size = vacancy.Removals-1, file.ReplacedSize
 	} else if file.Abandoned {
@@ -124,7 +138,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
 			file.Removals, file.RemovedIndex, file.RemovedTime = vacancy.Removals, vacancy.Index, vacancy.Time
 			if file.Rewrites == 0 {
-				file.ReplacedSize = vacancy.Size
+				file.ReplacedSize, file.PreviousMtime = vacancy.Size, vacancy.PreviousMtime
 			}
 		}
 	}
@@ -134,7 +148,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
-		file.RemovedTime = history.RemovedTime
+		file.RemovedTime, file.PreviousMtime = history.RemovedTime, history.PreviousMtime
 		file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
 		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
 			file.WrittenIndex = 0

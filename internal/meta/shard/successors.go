@@ -72,6 +72,7 @@ func (v *remoteView) counts(ino realm.Ino) (*pb.Inode, error) {
 	file, err := v.Inode(ino)
 	return &pb.Inode{
 		Mode: file.GetMode(), Size: file.GetSize(), Abandoned: file.GetAbandoned(),
+		Mtime: file.GetMtime(), WrittenMtime: file.GetWrittenMtime(), PreviousMtime: file.GetPreviousMtime(),
 		Rewrites: file.GetRewrites(), ReplacedSize: file.GetReplacedSize(), Removals: file.GetRemovals(), RemovedTime: file.GetRemovedTime(),
 	}, err
 }
@@ -123,6 +124,7 @@ func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
 	for _, value := range kv.Under(state, m.keys.vacancies.Uint(dir.Ino)) {
 		if inner := kv.Decode[pb.Vacancy](value); inner.Removals > 0 {
 			vacancy.Removals, vacancy.Size = dir.Removals+1, max(vacancy.Size, inner.Size)
+			vacancy.PreviousMtime = max(vacancy.PreviousMtime, inner.PreviousMtime)
 		}
 		if seen++; seen == maxVacanciesSeen {
 			vacancy.Size = math.MaxUint64
@@ -145,7 +147,7 @@ func follow(inode *pb.Inode, vacancy *pb.Vacancy) {
 	}
 	inode.Removals, inode.RemovedIndex, inode.RemovedTime = vacancy.Removals, 0, vacancy.Time
 	if inode.Rewrites == 0 {
-		inode.ReplacedSize = vacancy.Size
+		inode.ReplacedSize, inode.PreviousMtime = vacancy.Size, vacancy.PreviousMtime
 	}
 	addForerunners(inode, vacancy.Forerunners...)
 }
@@ -156,4 +158,11 @@ func addForerunners(inode *pb.Inode, more ...uint64) {
 		all = slices.Delete(all, maxForerunners/2, len(all)-maxForerunners/2)
 	}
 	inode.Forerunners = all
+}
+
+// dropVacancy keeps a name that a rollback gives to a directory from handing on what an earlier one has left.
+func (u *update) dropVacancy(job *pb.Restore, edit *pb.Edit_Name) {
+	if job.ListsForerunners && job.Undo != nil && realm.Ino(edit.Entry.Ino).IsDir() {
+		kv.Delete(u.state, u.keys.vacancies.Uint(edit.Dir).Bytes(edit.Entry.Name))
+	}
 }

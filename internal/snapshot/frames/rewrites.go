@@ -12,6 +12,9 @@ import (
 
 // mixtureByCounts goes by the rewrites, and then also by the removals.
 func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
+	if t.isOneRound() {
+		return Ranges{}, nil
+	}
 	rewritten, err := s.rewrittenLast(t, earlier)
 	if len(rewritten) > 0 || err != nil || !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 }) {
 		return rewritten, err
@@ -33,7 +36,10 @@ func (s *survey) mixtureByDirs(t take, earlier []take) (Ranges, error) {
 	for i, then := range earlier {
 		counted[i] = s.countingDirs(then)
 	}
-	return s.mixtureByCounts(t, counted)
+	if rewritten, err := s.mixtureByCounts(t, counted); len(rewritten) > 0 || err != nil {
+		return rewritten, err
+	}
+	return s.mixtureByRounds(t, counted)
 }
 
 // countingDirs returns the take with the history of each frame's own directories in place of the frame's.
@@ -50,7 +56,7 @@ func (s *survey) countingDirs(t take) take {
 				break
 			}
 			if m.Removals.Count += l.self.Removals.Count; l.self.Removals.Time > m.Removals.Time {
-				m.Removals.Time, m.ReplacedSize = l.self.Removals.Time, l.self.ReplacedSize
+				m.Removals.Time, m.Removals.Previous, m.ReplacedSize = l.self.Removals.Time, l.self.Removals.Previous, l.self.ReplacedSize
 			}
 		}
 		// Only times order the directories of a copy.
@@ -66,7 +72,7 @@ func (t take) liesBelow(dir string) bool {
 // TellingRemovals returns how many removals count for each frame of a sequence. One does not if a frame with the fewest
 // predecessors was written after it, since the take was not complete then: test frames were cleared out, or a task's output.
 func TellingRemovals(frames []Entry) []uint32 {
-	total := func(e Entry) uint32 { return e.Rewrites + e.Removals.Count }
+	total := Entry.predecessors
 	last := slices.MinFunc(frames, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(total(a), total(b)), cmp.Compare(b.WrittenIndex, a.WrittenIndex))
 	})

@@ -80,7 +80,7 @@ func (s *studio) write(p string, data []byte) {
 	}
 	s.edit(p, func(n *inode) {
 		if n.Size > 0 {
-			n.Rewrites, n.ReplacedSize = n.Rewrites+1, n.Size
+			n.Rewrites, n.ReplacedSize, n.removals.Previous = n.Rewrites+1, n.Size, n.Mtime
 		}
 		n.Generation, n.amendments = n.Generation+1, client.Amendments{}
 		n.data, n.Size, n.Mtime, n.WrittenIndex = data, uint64(len(data)), s.clock, uint64(s.clock)
@@ -110,7 +110,7 @@ func (s *studio) symlink(p, target string) {
 func (s *studio) remove(p string) {
 	if n := s.names[p]; s.vacancies != nil {
 		s.clock++
-		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock)}
+		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock), Previous: n.Mtime}
 		s.vacancies[p] = n
 	}
 	maps.DeleteFunc(s.names, func(other string, _ inode) bool { return isUnder(other, p) })

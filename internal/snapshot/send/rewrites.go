@@ -119,7 +119,7 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 
 // wanted returns the original's history if that is the longer, and else the copy's own.
 func (f original) wanted() (_ client.History, raised bool) {
-	if total(f.Entry) > total(f.copy) || total(f.Entry) == total(f.copy) && f.Amendments != f.copy.Amendments {
+	if total(f.Entry) > total(f.copy) || total(f.Entry) == total(f.copy) && (f.Amendments != f.copy.Amendments || total(f.Entry) > 0 && f.Removals.Previous != f.copy.Removals.Previous) {
 		return historyOf(f.Entry), true
 	}
 	return historyOf(f.copy), false
@@ -131,5 +131,8 @@ func historyOf(e frames.Entry) client.History {
 	if total(e) == 0 {
 		return client.History{Amendments: e.Amendments}
 	}
-	return client.History{Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize, RemovedTime: e.Removals.Time, Amendments: e.Amendments}
+	return client.History{
+		Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize,
+		RemovedTime: e.Removals.Time, Previous: e.Removals.Previous, Amendments: e.Amendments,
+	}
 }

@@ -747,15 +747,16 @@ func (x *Decision) GetOvertaken() []uint64 {
 // Part is one shard's share of a step, with what it takes for granted. While it
 // is prepared, it is also the lock on those things.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Entries       []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	Links         []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
-	Changes       *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`           // The part gets ESTALE if one of these inodes has another.
-	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"` // As in Step.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Time              int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Entries           []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Links             []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Changes           *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	Tags              []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`                                                     // The part gets ESTALE if one of these inodes has another.
+	Receiving         []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                                           // As in Step.
+	DatesPredecessors bool                   `protobuf:"varint,762,opt,name=dates_predecessors,json=datesPredecessors,proto3" json:"dates_predecessors,omitempty"` // As in Step.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -828,6 +829,13 @@ func (x *Part) GetReceiving() []*Reservation {
 		return x.Receiving
 	}
 	return nil
+}
+
+func (x *Part) GetDatesPredecessors() bool {
+	if x != nil {
+		return x.DatesPredecessors
+	}
+	return false
 }
 
 type Prepared struct {
@@ -3578,13 +3586,14 @@ func (x *ShardTotals) GetVacancies() uint64 {
 
 // Vacancy is what a directory remembers of a file that has lost its name, for the next one to get that name.
 type Vacancy struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Number       uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // Counts the shard's vacancies.
-	Ino          uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
-	Index        uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // Of the command.
-	Removals     uint32                 `protobuf:"varint,4,opt,name=removals,proto3" json:"removals,omitempty"` // For the next file. It takes in this one's rewrites.
-	Size         uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
-	WrittenIndex uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // Counts the shard's vacancies.
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // Of the command.
+	Removals      uint32                 `protobuf:"varint,4,opt,name=removals,proto3" json:"removals,omitempty"` // For the next file. It takes in this one's rewrites.
+	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
+	WrittenIndex  uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	PreviousMtime int64                  `protobuf:"varint,765,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // For the next file.
 	// A shard's own files leave none of these.
 	Time          int64    `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
 	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`             // For the next directory.
@@ -3661,6 +3670,13 @@ func (x *Vacancy) GetSize() uint64 {
 func (x *Vacancy) GetWrittenIndex() uint64 {
 	if x != nil {
 		return x.WrittenIndex
+	}
+	return 0
+}
+
+func (x *Vacancy) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
 	}
 	return 0
 }
@@ -6581,14 +6597,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xe2\x04\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x92\x05\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
 	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
 	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1a\x80\x01\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12.\n" +
+	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessors\x1a\x80\x01\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
@@ -6888,14 +6905,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\xfa\x01\n" +
+	"\a_intact\"\xa2\x02\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bremovals\x18\x04 \x01(\rR\bremovals\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12#\n" +
-	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\x12\x13\n" +
+	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\x12&\n" +
+	"\x0eprevious_mtime\x18\xfd\x05 \x01(\x03R\rpreviousMtime\x12\x13\n" +
 	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x12!\n" +
 	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12\"\n" +
 	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovals\"_\n" +

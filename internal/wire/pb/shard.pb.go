@@ -2325,14 +2325,15 @@ type Step struct {
 	//	*Step_SetAttr
 	//	*Step_SetXattr
 	//	*Step_SetLock
-	Op            isStep_Op      `protobuf_oneof:"op"`
-	Tags          []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
-	OverQuota     bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
-	MayPostpone   bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
-	Postponed     bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
-	Receiving     []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                         // Those that its caller holds, at most wire.MaxReceiving.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Op                isStep_Op      `protobuf_oneof:"op"`
+	Tags              []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                                            // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
+	OverQuota         bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`                          // Set by the shard's leader: refuse it, if nothing else does.
+	MayPostpone       bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"`                   // Its caller waits, and offers it again after the outcome wire.Postponed.
+	Postponed         bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                                          // Set by the shard's leader: give it that outcome.
+	Receiving         []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                                           // Those that its caller holds, at most wire.MaxReceiving.
+	DatesPredecessors bool           `protobuf:"varint,762,opt,name=dates_predecessors,json=datesPredecessors,proto3" json:"dates_predecessors,omitempty"` // Set by the shard's leader from level 3 on: keep Inode.previous_mtime.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -2484,6 +2485,13 @@ func (x *Step) GetReceiving() []*Reservation {
 		return x.Receiving
 	}
 	return nil
+}
+
+func (x *Step) GetDatesPredecessors() bool {
+	if x != nil {
+		return x.DatesPredecessors
+	}
+	return false
 }
 
 type isStep_Op interface {
@@ -5357,6 +5365,7 @@ type SetAttr_History struct {
 	WrittenMtime  int64                  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
 	PatchedIndex  uint64                 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"` // Only in logs from before patches.
 	Patches       uint32                 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
+	PreviousMtime int64                  `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"`
 	RemovedTime   int64                  `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"` // Only with it does a directory get the history.
 	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
 	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
@@ -5419,6 +5428,13 @@ func (x *SetAttr_History) GetPatchedIndex() uint64 {
 func (x *SetAttr_History) GetPatches() uint32 {
 	if x != nil {
 		return x.Patches
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
 	}
 	return 0
 }
@@ -5818,7 +5834,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xa9\x04\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xd9\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -5834,7 +5850,8 @@ const file_shard_proto_rawDesc = "" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
 	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponed\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingB\x04\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12.\n" +
+	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessorsB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
@@ -5907,7 +5924,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xa0\x06\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xc8\x06\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5923,12 +5940,13 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\x8f\x02\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xb7\x02\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
 	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x19\n" +
-	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12\"\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12&\n" +
+	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12\"\n" +
 	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
 	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +

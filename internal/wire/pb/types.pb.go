@@ -599,10 +599,11 @@ type Inode struct {
 	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	// From level 3 on: how often a file under its name was removed before another came, and the index of
 	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
-	Removals     uint32   `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
-	RemovedIndex uint64   `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
-	RemovedTime  int64    `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"` // By the remover's clock. It is set if the last was a directory, or a file of another shard.
-	Forerunners  []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`             // Of a directory: the removed ones whose name it has taken, if a snapshot had them.
+	Removals      uint32   `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
+	RemovedIndex  uint64   `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
+	RemovedTime   int64    `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`       // By the remover's clock. It is set if the last was a directory, or a file of another shard.
+	PreviousMtime int64    `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // When the contents that it has replaced or followed were written, or 0 if that is unknown.
+	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`                   // Of a directory: the removed ones whose name it has taken, if a snapshot had them.
 	// From level 3 on, for contents that were amended since written_index: their mtime before that. See FileChange.
 	WrittenMtime int64 `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
 	// From level 3 on: how many handles have overwritten a part of the finished contents since the last rewrite, and if any has, the index of the last change.
@@ -867,6 +868,13 @@ func (x *Inode) GetRemovedIndex() uint64 {
 func (x *Inode) GetRemovedTime() int64 {
 	if x != nil {
 		return x.RemovedTime
+	}
+	return 0
+}
+
+func (x *Inode) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
 	}
 	return 0
 }
@@ -3221,7 +3229,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8b\v\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb3\v\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3258,7 +3266,8 @@ const file_types_proto_rawDesc = "" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
 	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\"\n" +
-	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12!\n" +
+	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12&\n" +
+	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12!\n" +
 	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12\x19\n" +
 	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12$\n" +

@@ -96,10 +96,20 @@ func TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs(t *testing.
 	})
 }
 
-func TestAnUnseenWriterThatDiesLeavesItsFileUnfinished(t *testing.T) {
+func TestAWriterThatDiesAfterItsUnmappingLeavesItsFileFinished(t *testing.T) {
+	known.RacyBug(t, "crash-after-munmap-spoils-a-finished-frame", func(t *testing.T) {
+		top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0)
+		for _, shot := range "abcde" {
+			check(t, os.Mkdir(top+"/"+string(shot), 0o755))
+			testEndOfMapper(t, top+"/"+string(shot), "close(); store(); msync(); unmap(); die()", false)
+		}
+	})
+}
+
+func TestAnUnseenWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
 	needRoot(t)
 	known.RacyBug(t, "unseen-death-leaves-a-finished-file", func(t *testing.T) {
-		testEndOfMapper(t, startInContainers(t).MountPath(0), "store(); die()", true)
+		testEndOfMapper(t, startInContainers(t).MountPath(0), "close(); store(); die()", true)
 	})
 }
 

@@ -188,3 +188,14 @@ await . first
 render beauty 3 4
 stamp 1 2 3 4
 judged . mixed
+
+# With no snapshot: that half take, tasks that save twice side by side, and a whole take that removes only some frames first.
+saves() { mkdir "$A/$1" && cd "$A/$1" && realmfs snapshot range . 1-4 && for n in "${@:2}"; do render beauty "$n" "$n"; done; }
+saves evened-bare 1 2 1 2 3 4 3 4
+afresh mixed
+saves side-by-side 1 1 2 2 3 4 3 4
+judged . safe
+saves two-means 1 2 3 4
+rm beauty.[12].png
+render beauty 1 4
+afresh safe
