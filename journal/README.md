@@ -723,7 +723,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A limited mount misses a frame range that is set above its subtree](bug-user-limited-mount-misses-an-inherited-range.md) | Fixed |
 | [Half a second take is safe if it overwrites frames in place](bug-user-frames-overwritten-in-place-mix-nothing.md) | Fixed |
 | [On a render node, `--when-complete` leaves an unsafe snapshot under its name](bug-user-render-node-leaves-an-unsafe-snapshot.md) | Fixed |
-| [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Open |
+| [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Partly fixed |
 | [The console cannot judge frames that each have a directory](bug-user-console-cannot-judge-frame-directories.md) | Fixed |
 | [A killed writer's file is finished if others write too](bug-fix-killed-writer-is-finished.md) | Fixed |
 | [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Fixed |
@@ -735,6 +735,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A new shot is refused for another directory's past](bug-fix-new-shot-is-refused-for-another-directorys-past.md) | Fixed |
 | [A mirror fails `--when-complete`, and a render node names another's snapshot](bug-fix-provisional-names.md) | Fixed |
 | [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Partly fixed |
+| [A writer that dies just after its `munmap` leaves its finished frame unfinished](bug-crash-after-munmap-spoils-a-finished-frame.md) | Open |
 | [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
 | [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
 | [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |
