@@ -743,6 +743,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mirror fails `--when-complete`, and a render node names another's snapshot](bug-fix-provisional-names.md) | Fixed |
 | [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Partly fixed |
 | [A writer that dies just after its `munmap` leaves its finished frame unfinished](bug-crash-after-munmap-spoils-a-finished-frame.md) | Open |
+| [The copy of a mixed take is safe once its frames have been patched](bug-stamped-copy-of-a-mixed-take-is-safe.md) | Fixed |
 | [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
 | [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
 | [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |

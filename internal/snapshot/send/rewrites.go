@@ -18,10 +18,12 @@ import (
 type original struct {
 	frames.Entry
 	copy frames.Entry
+	// exact says that the copy's own counts tell nothing, since it may have been written anew for a mere patch.
+	exact bool
 }
 
 // KeepHistory carries the counts of each file that may be a frame, and the order in which its sequence was written.
-func (mountMarks) KeepHistory(source, destination string, written func(name string) bool) error {
+func (mountMarks) KeepHistory(source, destination string, written, patched func(name string) bool) error {
 	from, err := control.Entries(source)
 	to, otherErr := control.Entries(destination)
 	if err = errors.Join(err, otherErr); errors.Is(err, control.ErrNotMounted) { // Another file system is mounted within the tree.
@@ -36,16 +38,23 @@ func (mountMarks) KeepHistory(source, destination string, written func(name stri
 	}
 	originals, copies := from.Entries, to.Entries
 	alike, stale := map[string][]original{}, map[string]bool{} // By shape. A stale one has a file from before this run.
+	counts := map[string]int{}
 	for _, c := range copies {
+		counts[shapeOf(c.Name)]++
 		stale[shapeOf(c.Name)] = stale[shapeOf(c.Name)] || !written(c.Name)
 	}
 	for _, e := range originals {
 		i, found := slices.BinarySearchFunc(copies, e.Name, func(c frames.Entry, name string) int { return cmp.Compare(c.Name, name) })
 		if found && e.Mode&syscall.S_IFMT == syscall.S_IFREG && copies[i].Size == e.Size && copies[i].Mtime == e.Mtime && !frames.NeverCounts(e.Name) {
-			alike[shapeOf(e.Name)] = append(alike[shapeOf(e.Name)], original{e, copies[i]})
+			alike[shapeOf(e.Name)] = append(alike[shapeOf(e.Name)], original{e, copies[i], patched(e.Name) && isAmended(e)})
 		}
 	}
 	for shape, files := range alike {
+		if len(files) > 1 && len(files) == counts[shape] && slices.ContainsFunc(files, func(f original) bool { return isAmended(f.Entry) }) {
+			for i := range files {
+				files[i].exact = true
+			}
+		}
 		for _, change := range historiesFor(files, !stale[shape]) {
 			if err := control.SetHistory(destination, change.name, change.History); err != nil {
 				return err
@@ -54,6 +63,8 @@ func (mountMarks) KeepHistory(source, destination string, written func(name stri
 	}
 	return nil
 }
+
+func isAmended(e frames.Entry) bool { return e.Amendments != client.Amendments{} }
 
 func shapeOf(name string) string { return strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "#") }
 
@@ -96,7 +107,7 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 			files[i].Amendments.Patches = fewest.Amendments.Patches
 		}
 	}
-	if allNew {
+	if allNew && !first.exact {
 		var ahead uint32
 		for _, f := range files {
 			ahead = max(ahead, total(f.copy)-min(total(f.copy), total(f.Entry)))
@@ -119,7 +130,8 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 
 // wanted returns the original's history if that is the longer, and else the copy's own.
 func (f original) wanted() (_ client.History, raised bool) {
-	if total(f.Entry) > total(f.copy) || total(f.Entry) == total(f.copy) && (f.Amendments != f.copy.Amendments || total(f.Entry) > 0 && f.Removals.Previous != f.copy.Removals.Previous) {
+	if f.exact && historyOf(f.Entry) != historyOf(f.copy) || total(f.Entry) > total(f.copy) ||
+		total(f.Entry) == total(f.copy) && (f.Amendments != f.copy.Amendments || total(f.Entry) > 0 && f.Removals.Previous != f.copy.Removals.Previous) {
 		return historyOf(f.Entry), true
 	}
 	return historyOf(f.copy), false

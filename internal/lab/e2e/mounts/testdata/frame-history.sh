@@ -199,3 +199,15 @@ saves two-means 1 2 3 4
 rm beauty.[12].png
 render beauty 1 4
 afresh safe
+
+# A stamp reaches the copies of small frames as a rewrite of each, which is no whole take.
+saves restamped 1 2 3 4 3 4
+for name in half stamped; do
+  [[ $name == half ]] || stamp 1 2 3 4
+  await . $name --mixed
+  realmfs sync .snap/$name "$B/by-snapshot"
+  realmfs sync . "$B/live"
+  await "$B/live" $name --mixed
+done
+judged "$B/by-snapshot" mixed
+judged "$B/live" mixed

@@ -1,0 +1,15 @@
+# The copy of a mixed take is safe once its frames have been patched
+
+**State** Fixed.
+
+**Found by** An independent tester of `sync` and `mirror` (a model).
+
+**Seen** Half a second take was mirrored, every header was patched, and that was mirrored too. The original was mixed, and the copy safe.
+
+**Cause** A patch of a small frame reaches the copy as a rewrite, and a transfer never lowered a count. So every frame of the copy had been rewritten once since its last snapshot, as in a whole take.
+
+**Fix** The copy gets its original's history as it is, if that has been patched and either the transfer knew the changed ranges, or the whole sequence now equals the source's.
+
+**Test** frame-history.sh in internal/lab/e2e/mounts.
+
+**Cost** None.
