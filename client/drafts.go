@@ -20,7 +20,7 @@ import (
 const draftPrefix = "_draft-"
 
 // DraftSnapshot takes a snapshot that no .snap lists, so that the caller can check it before it gets a name (see
-// SnapshotOptions.Draft). Until then only this client finds it, under the Name of the result. It goes with
+// SnapshotOptions.Draft). Until then it is found only under the Name of the result. It goes with
 // release, or with the session. Of the options only Flush counts. Below format level 3 the error is errors.ErrUnsupported.
 func (c *Client) DraftSnapshot(ctx context.Context, dir Node, options SnapshotOptions) (_ Snapshot, release func(), _ error) {
 	if roster.Level(c.router.Cluster()) < level.Three {
@@ -80,12 +80,10 @@ func (c *Client) ownDraft(dir Node, sequence uint64) (_ Snapshot, found bool) {
 	return describeDraft(sequence, dir.Ino), pin != nil && pin.draftOf == dir.Ino && dir.Snapshot == 0
 }
 
-// ownDraftNamed is ownDraft for a name in .snap.
-func (c *Client) ownDraftNamed(dir Node, name string) (_ Snapshot, found bool) {
-	number, isDraft := strings.CutPrefix(name, draftPrefix)
-	if !isDraft {
-		return Snapshot{}, false
+// draftNamed returns the sequence for which a name in .snap stands, or 0 if that is no draft's.
+func draftNamed(name string) (sequence uint64) {
+	if number, isDraft := strings.CutPrefix(name, draftPrefix); isDraft {
+		sequence, _ = strconv.ParseUint(number, 10, 64) // No draft has what a failure gives.
 	}
-	sequence, _ := strconv.ParseUint(number, 10, 64) // No draft has what a failure gives.
-	return c.ownDraft(dir, sequence)
+	return sequence
 }

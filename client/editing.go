@@ -43,10 +43,9 @@ func (e *editing) reach(size uint64) writelog.Reach {
 	return writelog.Amends
 }
 
-// patches returns 1 if the handle has so far overwritten a part of a finished file, which now has that size.
-// One that replaces little and adds more goes on with a file that was cut.
-func (e *editing) patches(size uint64) int32 {
-	if !e.mayRewrite || e.unfinished || e.replaced == 0 || !e.exceedsAmendment(e.replaced) && size > e.found+e.replaced {
+// patches returns 1 if the handle has so far overwritten a part of a finished file.
+func (e *editing) patches() int32 {
+	if !e.mayRewrite || e.unfinished || e.replaced == 0 {
 		return 0
 	}
 	return 1
@@ -91,7 +90,7 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 		record := n.Record()
 		e.found, e.replaced, e.unfinished = was, 0, record.GetAbandoned() || record.GetGapEnd() > 0 && record.GetAllocated() < was
 	}
-	counted := e.patches(was)
+	counted := e.patches()
 	size := max(was, what.to)
 	if what.truncates {
 		size, what.to = what.from, math.MaxUint64
@@ -106,7 +105,7 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites && told, ch.Renews || renews || !told
 	if told {
 		ch.Reach = max(ch.Reach, e.reach(size))
-		ch.MorePatches += e.patches(size) - counted
+		ch.MorePatches += e.patches() - counted
 	} else {
 		ch.Reach = writelog.Writes
 	}

@@ -23,10 +23,13 @@ const forerunnerPrefix = "_forerunner-"
 
 // EntryName returns the name in .snap that leads to what the snapshot has of the directory, or of its Forerunner.
 func (s Snapshot) EntryName() string {
-	if s.Forerunner == 0 {
-		return s.Name
+	switch {
+	case s.Forerunner != 0:
+		return forerunnerPrefix + strconv.FormatUint(s.Sequence, 10)
+	case s.Draft:
+		return describeDraft(s.Sequence, s.Dir).Name
 	}
-	return forerunnerPrefix + strconv.FormatUint(s.Sequence, 10)
+	return s.Name
 }
 
 // succession says that a live directory has taken the name of a removed one.
@@ -93,7 +96,7 @@ func endOfPage(page []Snapshot, more bool) uint64 {
 	return math.MaxUint64
 }
 
-// PastAfter is SnapshotsAfter for a caller that must miss none. It also gives those that are Withheld, the directory's drafts, and
+// PastAfter is SnapshotsAfter for a caller that must miss none. It also gives those that are Withheld, the drafts, and
 // those that have a Forerunner. One that has both directories comes twice, first for that, so the limit must not be 1.
 // A caller who knows the past of the parent names its inode, and is spared what lay there.
 func (c *Client) PastAfter(ctx context.Context, dir Node, parent, after uint64, limit int) (page []Snapshot, more bool, err error) {
@@ -154,6 +157,13 @@ func (c *Client) EntryAt(ctx context.Context, at Place) (snapshot Snapshot, err 
 		if sequence, err := strconv.ParseUint(number, 10, 64); err == nil {
 			return c.Forerunner(ctx, at.Dir, sequence)
 		}
+	}
+	if sequence := draftNamed(at.Name); sequence != 0 && !at.Dir.ByTime { // It may be another's, and may have got its name by now.
+		found, _, err := c.askSnapshots(ctx, at.Dir, &pb.SnapshotsRequest{WithWithheld: true, Sequence: sequence, Limit: 1})
+		if len(found) == 0 || found[0].Withheld {
+			return Snapshot{}, cmp.Or[error](err, syscall.ENOENT)
+		}
+		return found[0], nil
 	}
 	snapshot.Sequence, snapshot.Dir, err = c.SnapshotAt(ctx, at)
 	return snapshot, err

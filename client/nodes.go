@@ -91,9 +91,10 @@ type Attr struct {
 
 // Amendments tells of the changes that have left a part of a file as it was.
 type Amendments struct {
-	WrittenMtime int64  // Its mtime before the small ones since its WrittenIndex, such as to a header, or 0 if there were none.
-	Patches      uint32 `json:",omitzero"` // How many handles have overwritten a part of it since it was last rewritten.
-	PatchedIndex uint64 // Places the last of those among the shard's values of WrittenIndex, or is 0.
+	WrittenMtime  int64  // Its mtime before the small ones since its WrittenIndex, such as to a header, or 0 if there were none.
+	Patches       uint32 `json:",omitzero"` // How many handles have overwritten a part of it since it was last rewritten.
+	UnpatchedSize uint64 `json:",omitzero"` // Before the first of those.
+	PatchedIndex  uint64 // Places the last of those among the shard's values of WrittenIndex, or is 0.
 }
 
 // Amendments is zero for those that were made before format level 3.

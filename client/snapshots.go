@@ -285,7 +285,7 @@ func ownName(name string) string {
 
 // findSnapshot returns what a name in a directory's .snap stands for.
 func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snapshot, error) {
-	if draft, found := c.ownDraftNamed(dir, name); found {
+	if draft, found := c.ownDraft(dir, draftNamed(name)); found {
 		return draft, nil
 	}
 	own := ownName(name)
@@ -308,8 +308,6 @@ func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snaps
 func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64, err error) {
 	if at.Dir.ByTime {
 		return c.snapshotByTime(ctx, at)
-	} else if draft, found := c.ownDraftNamed(at.Dir, at.Name); found {
-		return draft.Sequence, draft.Dir, nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -162,7 +162,8 @@ func (c *Client) SetHistory(ctx context.Context, node Node, history History) err
 	}
 	request := &pb.SetAttr{Ino: node.Ino, Owner: requiredOwner(ctx), History: &pb.SetAttr_History{
 		Rewrites: history.Rewrites, Removals: history.Removals, ReplacedSize: history.ReplacedSize, Unordered: history.Unordered,
-		WrittenMtime: history.Amendments.WrittenMtime, Patches: history.Amendments.Patches, RemovedTime: history.RemovedTime, PreviousMtime: history.Previous,
+		WrittenMtime: history.Amendments.WrittenMtime, Patches: history.Amendments.Patches, UnpatchedSize: history.Amendments.UnpatchedSize,
+		RemovedTime: history.RemovedTime, PreviousMtime: history.Previous,
 	}}
 	return c.submit(ctx, c.operation(&pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }

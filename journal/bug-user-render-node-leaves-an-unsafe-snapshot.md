@@ -8,8 +8,9 @@
 
 **Cause** It relied on deleting the snapshot, which a render node may not. Nor could anybody if a mirror held it, or if the command was killed.
 
-**Fix** From level 3 the command checks a draft: a pin that no task shares, and that only its own mount can look up. If it passes, its session gives it the name. Otherwise it goes with the command's descriptor, or with the session. Nothing is deleted or renamed.
+**Fix** From level 3 the command checks a draft: a pin that no task shares, and that no `.snap` lists. If it passes, its session gives it the name. Otherwise it goes with the command's descriptor, or with the session. Nothing is deleted or renamed.
 A draft keeps its sequence, so a snapshot can now appear behind a later one. A mirror therefore waits at a draft, and a recovery keeps a snapshot that any group knows by name.
+A check heeds earlier drafts as it does snapshots. At first it did not, and an independent tester (a model) had a pass vanish unseen between two checks that overlapped.
 
 What failed or was rejected:
 - We took the snapshot as `unchecked-TIME`, and let any client confirm its name. That [failed beside a mirror, and let a render node name another's snapshot](bug-fix-provisional-names.md).

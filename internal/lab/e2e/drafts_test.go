@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,9 +56,6 @@ func TestAMirrorWaitsForASnapshotThatIsBeingChecked(t *testing.T) {
 	check(t, err)
 	defer dropped.Close()
 	labtest.Shell(t, other+"/shot", "rm beauty.2.png; mkdir .snap/later; [[ $(ls -A .snap) == later ]]")
-	if _, err := os.Stat(other + "/shot/.snap/" + kept.Snapshot.Name); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("another mount looks for the draft, and gets %v", err)
-	}
 
 	background(t, "mirror", other+"/shot", other+"/copy", "--every", "100ms")
 	time.Sleep(time.Second) // A mirror that waits for nothing has now sent the later one.
@@ -71,4 +66,17 @@ func TestAMirrorWaitsForASnapshotThatIsBeingChecked(t *testing.T) {
 		return err
 	})
 	labtest.Shell(t, other, "cmp {shot,copy}/.snap/kept/beauty.2.png; [[ ! -e shot/.snap/dropped ]]")
+}
+
+func TestACheckHeedsAnEarlierSnapshotThatHasYetToGetItsName(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	show, shot := cluster.MountPath(0), cluster.MountPath(1)+"/shot"
+	renderFrames(t, show+"/shot/beauty", 2)
+	renderFrames(t, show+"/shot/fog", 2)
+	draft, err := control.OpenDraft(show, "first", 0)
+	check(t, err)
+	defer draft.Close()
+	labtest.Shell(t, shot, "rm fog.*; mkdir .snap/second")
+	fails(t, "name a pass that was removed", "snapshot", "frames", shot, "second", "--range", "1-2")
 }

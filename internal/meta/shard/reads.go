@@ -489,7 +489,7 @@ func (p *snapshotsPage) fill(s scope) error {
 		}
 		judged, request.After = judged+1, snapshot.Sequence
 		at := realm.Position(snapshot.Sequence)
-		showsDraft := snapshot.Hidden.GetDraft() && request.WithWithheld && snapshot.Dir == request.Dir && s.hasDir(dir, at)
+		showsDraft := snapshot.Hidden.GetDraft() && request.WithWithheld && s.hasDir(held, at)
 		if snapshot.Hidden != nil && !showsDraft {
 			continue
 		}

@@ -20,7 +20,7 @@ func (u *update) countRewrite(file, replaced *pb.Inode, dates bool) {
 	if u.level() < level.Two || replaced.GetMode()&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
-	file.WrittenIndex, file.Patches = u.totals.Index, 0
+	file.WrittenIndex, file.Patches, file.UnpatchedSize = u.totals.Index, 0, 0
 	file.Removals, file.RemovedIndex, file.RemovedTime = replaced.Removals, replaced.RemovedIndex, replaced.RemovedTime
 	if file.PreviousMtime = previousAfter(replaced); !dates {
 		file.PreviousMtime = 0
@@ -51,6 +51,9 @@ func (u *update) noteWriting(file *pb.Inode, change *pb.FileChange) {
 		file.WrittenMtime = cmp.Or(file.WrittenMtime, file.Mtime)
 	}
 	file.Patches = uint32(max(0, int64(file.Patches)+int64(change.MorePatches)))
+	if file.UnpatchedSize = cmp.Or(file.UnpatchedSize, file.Size); file.Patches == 0 {
+		file.UnpatchedSize = 0
+	}
 	if file.Patches > 0 || change.Amends && change.Patches {
 		file.PatchedIndex = u.totals.Index
 	}
@@ -148,7 +151,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
-		file.RemovedTime, file.PreviousMtime = history.RemovedTime, history.PreviousMtime
+		file.RemovedTime, file.PreviousMtime, file.UnpatchedSize = history.RemovedTime, history.PreviousMtime, history.UnpatchedSize
 		file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
 		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
 			file.WrittenIndex = 0

@@ -34,7 +34,6 @@ func (s *survey) findHolders(d *directory) error {
 	}
 	for _, snapshot := range snapshots {
 		switch {
-		case snapshot.Draft:
 		case snapshot.Withheld && s.isWithheldAbove(d.path, snapshot.Sequence): // That directory answers for it.
 		case snapshot.Withheld:
 			d.holders = append(d.holders, holder{snapshot, errWithheld})

@@ -21,17 +21,65 @@ func PatchedLast(frames []Entry) []bool {
 	if !slices.ContainsFunc(frames, func(e Entry) bool { return saves(e) != saves(completed) }) {
 		return late // A take has changed every byte of the others.
 	}
+	var kept []*member
 	for i, e := range frames {
-		patch := e
-		patch.WrittenIndex, patch.Amendments.WrittenMtime = e.Amendments.PatchedIndex, 0
 		copied := e.Amendments.PatchedIndex == 0 // A copy keeps no order of patches.
-		late[i] = patches(e) > patches(completed) && (copied || order(patch, completed) >= 0)
+		late[i] = patches(e) > patches(completed) && (copied || order(e.asLastChanged(), completed) >= 0)
+		if !late[i] {
+			kept = append(kept, &member{Entry: e})
+		}
+	}
+	usual := sizesOf(kept)
+	for i, e := range frames {
+		e.ReplacedSize = e.Amendments.UnpatchedSize
+		mended := patches(e) == patches(completed)+1 && len(frames) <= 2*len(kept) && usual.suggestMending(&member{Entry: e})
+		late[i] = late[i] && !mended
 	}
 	return late
 }
 
-// mixtureByPatches spares a frame that a snapshot shows to have needed its patch.
+// asLastChanged returns an entry that byWriting places by its last patch.
+func (e Entry) asLastChanged() Entry {
+	e.WrittenIndex, e.Amendments.WrittenMtime = max(e.WrittenIndex, e.Amendments.PatchedIndex), 0
+	return e
+}
+
+// savedOnceSince is followsInFull, for which a patch is a save too.
+func (t take) savedOnceSince(earlier take) bool {
+	first := slices.MinFunc(t.frames, func(a, b *member) int {
+		return byWriting(&member{Entry: a.asLastChanged()}, &member{Entry: b.asLastChanged()})
+	})
+	return !slices.ContainsFunc(t.frames, func(m *member) bool {
+		switch was := earlier.frame(m.number); {
+		case was == nil:
+			return m == first || m.Rewrites+m.Amendments.Patches > 0
+		case m.predecessors() == was.predecessors():
+			return m.Amendments.Patches != was.Amendments.Patches+1
+		default:
+			return m.predecessors() != was.predecessors()+1 || m.Amendments.Patches > 0
+		}
+	})
+}
+
+// mayBeWholeAfter reports whether uneven patches have been followed by one more of every frame: a stamp, or a whole take.
+func (t take) mayBeWholeAfter(earlier take) bool {
+	return len(earlier.frames) == len(t.frames) && t.savedOnceSince(earlier) && slices.Contains(PatchedLast(t.entries()), true)
+}
+
+// mixtureByPatches is that of an earlier take, if every frame has been saved once since. It is none if all those saves were large.
 func (s *survey) mixtureByPatches(t take, earlier []take) (Ranges, error) {
+	patched, err := s.patchedSinceComplete(t, earlier)
+	i := slices.IndexFunc(earlier, func(then take) bool { return len(patched) > 0 && t.savedOnceSince(then) })
+	if i < 0 {
+		return patched, err
+	} else if slices.ContainsFunc(t.frames, func(m *member) bool { return m.Amendments.WrittenMtime != 0 }) {
+		return s.mixtureByPatches(earlier[i], earlier[:i])
+	}
+	return Ranges{}, nil
+}
+
+// patchedSinceComplete spares a frame that a snapshot shows to have needed its patch.
+func (s *survey) patchedSinceComplete(t take, earlier []take) (Ranges, error) {
 	patched := Ranges{}
 	for i, late := range PatchedLast(t.entries()) {
 		if !late {

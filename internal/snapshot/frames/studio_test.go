@@ -90,7 +90,7 @@ func (s *studio) write(p string, data []byte) {
 // patch changes a file's header.
 func (s *studio) patch(p string) {
 	s.edit(p, func(n *inode) {
-		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), Patches: n.amendments.Patches + 1, PatchedIndex: uint64(s.clock)}
+		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), Patches: n.amendments.Patches + 1, UnpatchedSize: n.Size, PatchedIndex: uint64(s.clock)}
 		n.Generation, n.Mtime = n.Generation+1, s.clock
 	})
 }

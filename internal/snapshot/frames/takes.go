@@ -17,6 +17,7 @@ type take struct {
 	snapshot, until Snapshot
 	frames          []*member // Those in today's range.
 	files           []*member // All, by the numbers that they had then.
+	doubtful        bool      // It is a base that may be mixed itself.
 }
 
 // inodes has the lowest number of each file.
@@ -116,6 +117,8 @@ func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges,
 			return nil, err
 		} else if len(rewritten) == 0 {
 			bases = append(bases, t)
+		} else if t.doubtful = i > 0 && t.mayBeWholeAfter(earlier[i-1]); t.doubtful {
+			bases = append(bases, t)
 		}
 	}
 	return s.mixtureIn(now, now.seemsComplete(wanted), bases, earlier)
@@ -133,7 +136,7 @@ func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges
 		}
 		replaces := func(m *member) bool { return base.frame(m.number) != nil && isNewer(m) }
 		if !slices.ContainsFunc(t.frames, replaces) {
-			known = known || !slices.ContainsFunc(t.frames, base.lacks)
+			known = known || !base.doubtful && !slices.ContainsFunc(t.frames, base.lacks)
 		} else if whole, err := s.wasWhole(base); whole || err != nil {
 			return numbers(t.frames, isNewer), err
 		}

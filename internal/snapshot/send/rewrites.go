@@ -18,12 +18,12 @@ import (
 type original struct {
 	frames.Entry
 	copy frames.Entry
-	// exact says that the copy's own counts tell nothing, since it may have been written anew for a mere patch.
+	// exact says that the copy's own counts tell nothing, since it may have been written anew for a patch or a rollback.
 	exact bool
 }
 
 // KeepHistory carries the counts of each file that may be a frame, and the order in which its sequence was written.
-func (mountMarks) KeepHistory(source, destination string, written, patched func(name string) bool) error {
+func (mountMarks) KeepHistory(source, destination string, written func(name string) bool, exact bool) error {
 	from, err := control.Entries(source)
 	to, otherErr := control.Entries(destination)
 	if err = errors.Join(err, otherErr); errors.Is(err, control.ErrNotMounted) { // Another file system is mounted within the tree.
@@ -46,11 +46,11 @@ func (mountMarks) KeepHistory(source, destination string, written, patched func(
 	for _, e := range originals {
 		i, found := slices.BinarySearchFunc(copies, e.Name, func(c frames.Entry, name string) int { return cmp.Compare(c.Name, name) })
 		if found && e.Mode&syscall.S_IFMT == syscall.S_IFREG && copies[i].Size == e.Size && copies[i].Mtime == e.Mtime && !frames.NeverCounts(e.Name) {
-			alike[shapeOf(e.Name)] = append(alike[shapeOf(e.Name)], original{e, copies[i], patched(e.Name) && isAmended(e)})
+			alike[shapeOf(e.Name)] = append(alike[shapeOf(e.Name)], original{e, copies[i], exact})
 		}
 	}
 	for shape, files := range alike {
-		if len(files) > 1 && len(files) == counts[shape] && slices.ContainsFunc(files, func(f original) bool { return isAmended(f.Entry) }) {
+		if len(files) > 1 && len(files) == counts[shape] && (stale[shape] || slices.ContainsFunc(files, original.isAmended)) {
 			for i := range files {
 				files[i].exact = true
 			}
@@ -64,7 +64,7 @@ func (mountMarks) KeepHistory(source, destination string, written, patched func(
 	return nil
 }
 
-func isAmended(e frames.Entry) bool { return e.Amendments != client.Amendments{} }
+func (f original) isAmended() bool { return f.Amendments != client.Amendments{} }
 
 func shapeOf(name string) string { return strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "#") }
 
@@ -74,7 +74,7 @@ type history struct {
 }
 
 // historiesFor returns what is to be set, in order. Each makes its file the one that was written last. That matters only where
-// the counts differ, and then all that follow must be set too. No count is lowered, since the copy may itself mix two takes.
+// the counts differ, and then all that follow must be set too. Only an exact count is lowered, since the copy may itself mix two takes.
 // It cannot if the whole sequence is new, and then all counts rise alike, until the copies' differ only as their originals' do.
 func historiesFor(files []original, allNew bool) (changes []history) {
 	first := files[0]

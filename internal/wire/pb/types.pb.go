@@ -607,8 +607,9 @@ type Inode struct {
 	// From level 3 on, for contents that were amended since written_index: their mtime before that. See FileChange.
 	WrittenMtime int64 `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
 	// From level 3 on: how many handles have overwritten a part of the finished contents since the last rewrite, and if any has, the index of the last change.
-	Patches      uint32 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
-	PatchedIndex uint64 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
+	Patches       uint32 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
+	UnpatchedSize uint64 `protobuf:"varint,883,opt,name=unpatched_size,json=unpatchedSize,proto3" json:"unpatched_size,omitempty"` // Before the first of them.
+	PatchedIndex  uint64 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
 	// From level 3 on: the inode whose advisory locks it shares, since a rollback has put it in that one's place. Or 0.
@@ -896,6 +897,13 @@ func (x *Inode) GetWrittenMtime() int64 {
 func (x *Inode) GetPatches() uint32 {
 	if x != nil {
 		return x.Patches
+	}
+	return 0
+}
+
+func (x *Inode) GetUnpatchedSize() uint64 {
+	if x != nil {
+		return x.UnpatchedSize
 	}
 	return 0
 }
@@ -3229,7 +3237,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb3\v\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdb\v\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3270,7 +3278,8 @@ const file_types_proto_rawDesc = "" +
 	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12!\n" +
 	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12\x19\n" +
-	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12$\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12&\n" +
+	"\x0eunpatched_size\x18\xf3\x06 \x01(\x04R\runpatchedSize\x12$\n" +
 	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
 	"\tlocked_as\x18\xe2\x04 \x01(\x04R\blockedAs\x12\x1c\n" +

@@ -211,3 +211,25 @@ for name in half stamped; do
 done
 judged "$B/by-snapshot" mixed
 judged "$B/live" mixed
+
+# A rollback takes half a take out of the copies too.
+saves taken-back 1 2 3 4
+await . first
+render beauty 1 2
+afresh mixed
+realmfs snapshot rollback . first --yes
+both safe
+
+# One save of every frame since a snapshot: a stamp after the range has grown, and a take in place after half of one.
+saves longer 1 2
+stamp 1 2
+render beauty 3 4
+await . longer
+stamp 1 2 3 4
+judged . safe
+skipping 8 1
+await . half --mixed
+skipping 8 4 3 2 1
+await . whole
+skipping 8 2 3 4
+judged . mixed
