@@ -68,7 +68,7 @@ func (c *Client) OnReclaim(drop func(context.Context, Node)) {
 type Mapper struct {
 	// IsWritable reports whether any program may have a writable mapping of the file. The fill
 	// then waits for a silent holder too, whoever has asked for it, since mappings share their pages.
-	IsWritable func() bool
+	IsWritable func(byMappableHandle bool) bool
 	// HasEnded ends a mappable handle's wait for a reservation. It is for a program whose end the context does not show.
 	HasEnded func() bool
 }
@@ -162,7 +162,7 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct
 			_, err = c.admitLocked(ctx)
 		case l.state == acquiring && l.holderIsSilent && look != nil && f.mayOnlyReadLocked():
 			c.mu.Unlock()
-			isWritable, look = look(), nil
+			isWritable, look = look(f.mappable), nil
 			c.mu.Lock()
 		case l.state == held && time.Since(began) >= gatePatience,
 			l.state == acquiring && l.holderIsSilent && !isWritable && f.mayOnlyReadLocked():

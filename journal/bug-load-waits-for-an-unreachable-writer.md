@@ -6,6 +6,7 @@
 
 **Seen** A file has a shared, writable mapping on this mount, and a mount that is paused or cut off has its lease. A load waits until that is back or fenced, for up to 30 s, which breaks Y2.
 So do `sendfile` and a `read` of a cached handle. In a container without the host's procfs, an `O_RDWR` descriptor is enough.
+By reading, a prefetch of over a hundred single pages takes all of the kernel's background requests meanwhile, and so holds up other files.
 
 **Why no fix is possible** A load and a store send the same request. Once a writable mapping has the page, a store sends none, and the write-back does not say which bytes it set.
 The silent mount may have accepted a write to that page, and keeps it (S20). So if the fill is answered, either a store can fail for another mount's fault, or a merge can drop a store of the value that the page showed. B12 and B14 win over Y2.

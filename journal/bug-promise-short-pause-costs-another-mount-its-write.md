@@ -21,4 +21,11 @@ waits, that store can fail, or a merge can lose a store in silence. The mount ke
 **Test** `TestAPauseOfAnotherMapperCostsNoMappedWrite`, `TestAPauseOfAPlainWriterCostsNoMappedWrite`, `TestAnotherProgramsLoadCostsNoMappedWrite` and `TestMappedWritesCrossASlowLinkBeforeTheirLeaseGoes` fail without their fixes.
 `TestAPauseCostsNoWriteToAMappingThatIsMadeWritableMeanwhile` is expected to fail. Five tests needed a page without the lease, and got it through a writable mapping. They now get it through `mprotect`, and demand the same of it.
 
-**Cost** [Loads wait](bug-load-waits-for-an-unreachable-writer.md). Beside a silent holder, each fill of a file that is open with `O_RDWR` reads the mappings of all processes.
+**Cost** [Loads wait](bug-load-waits-for-an-unreachable-writer.md). Beside a silent holder, the fills of a file that is open with `O_RDWR` spend a fifth of their time reading the mappings of all processes.
+
+**Attack** An independent tester of the fix (a model) found three flaws, whose reproducers now say "right".
+
+- A prefetch's fills waited in all of the kernel's background requests, and held up other files' saves. Now 32 wait, and further read-ahead fails (`TestAPrefetchThatWaitsForAnUnreachableWriterHoldsUpNoOtherFile`).
+  A prefetch of over a hundred single pages can still do that, since it looks like page faults, which must not fail.
+- Each fill searched all processes, so a `sendfile` took 20 s. They now share a search. Until the next, a viewer's fill misses a new mapping by a process that is hidden, or has only inherited its descriptor.
+- The search missed a process whose main thread had ended.

@@ -160,7 +160,7 @@ func MapsForWriting(thread uint32, device, inode uint64) (maps, known bool) {
 // MapsForWriting reports whether any process that may be looked at has one.
 func (h Host) MapsForWriting(device, inode uint64) bool {
 	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // It fails only for a malformed pattern.
-	return slices.ContainsFunc(processes, func(dir string) bool { return hasWritableMapping(Thread(dir).read("maps"), device, inode) })
+	return slices.ContainsFunc(processes, func(dir string) bool { return hasWritableMapping(Thread(livingIn(dir)).read("maps"), device, inode) })
 }
 
 func hasWritableMapping(maps string, device, inode uint64) bool {

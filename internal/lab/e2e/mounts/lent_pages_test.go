@@ -386,3 +386,29 @@ func testCrossedPlainWrites(t *testing.T, d dirs, stall time.Duration) {
 	wantAt(t, open(t, d.b+"/f", os.O_RDONLY), 0, "ax")
 	wantAt(t, open(t, d.a+"/g", os.O_RDONLY), 0, "bx")
 }
+
+// besideAPausedWriter returns the top of a mount, whose file "cache" has 128 MiB.
+func besideAPausedWriter(t *testing.T) (top string, resume func()) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	theirs := cluster.MountPath(1) + "/cache"
+	write(t, theirs, "")
+	check(t, os.Truncate(theirs, 128<<20))
+	writeAt(t, open(t, theirs, os.O_WRONLY), 0, "b")
+	check(t, cluster.Pause(secondMount))
+	return cluster.MountPath(0), func() { check(t, cluster.Resume(secondMount)) }
+}
+
+func TestAPrefetchThatWaitsForAnUnreachableWriterHoldsUpNoOtherFile(t *testing.T) {
+	top, resume := besideAPausedWriter(t)
+	defer resume()
+	write(t, top+"/other", ".")
+	cache, other := open(t, top+"/cache", os.O_RDWR), mapShared(t, open(t, top+"/other", os.O_RDWR), page)
+	mapShared(t, cache, page)
+	other[0] = 'x'
+	within(t, 20*time.Second, "a prefetch and another file's msync", func() (err error) {
+		for at := int64(0); at < 128<<20 && err == nil; at += 256 << 10 {
+			err = unix.Fadvise(int(cache.Fd()), at, 4*page, unix.FADV_WILLNEED)
+		}
+		return errors.Join(err, unix.Msync(other, unix.MS_SYNC))
+	})
+}
