@@ -197,6 +197,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Campaigns of faults](campaigns.md)
 - [An independent check of the promises, at level 3](check-of-level-3.md)
 - [A second check of level 3](second-check-of-level-3.md)
+- [A third check of level 3](third-check-of-level-3.md)
 - [What the fixes of level 3 cost](cost-of-level-3.md)
 - [Changes to the fault tests and their judge](test-changes.md)
 - [Where the documents of ced2b657 disagreed](documents-that-disagreed.md)
@@ -481,7 +482,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback's preview said "No changes.", and the rollback removed a colleague's work](bug-restricted-rollback-previews-no-changes-and-removes-work.md) | Fixed |
 | [In a user namespace, `sync` gave files to another group](bug-restricted-pinned-sync-gives-files-to-another-group.md) | Fixed |
 | [A confirmed rollback took back a directory's time that was set after its preview](bug-promise-confirmed-rollback-takes-unseen-times.md) | Fixed |
-| [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Open |
+| [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Fixed |
 | [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Open |
 | [Of two torn rollbacks, a recovery served the earlier](bug-fix2-recovery-serves-the-earlier-of-two-rollbacks.md) | Fixed |
 | [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Partly |
@@ -528,7 +529,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Fixed |
 | [A paused reader delayed another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Fixed |
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
-| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | A limit |
+| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Partly |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Fixed |
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
@@ -560,6 +561,12 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Fixed |
+| [A launch stalled others' saves, and cost leaders their majority and clients their sessions](bug-launch-overruns-the-metas.md) | Fixed |
+| [Mounts that returned at once used up a meta's connections](bug-returning-mounts-use-up-connections.md) | Fixed |
+| [With TLS, honest mounts on one address waited half a minute for idle stores](bug-one-address-shares-62-megabytes.md) | Fixed |
+| [A read waited twice for a paused proxy](bug-silent-proxy-is-waited-for-twice.md) | Fixed |
+| [A credential could not be renewed once one of its subtrees was removed](bug-no-renewal-after-a-subtree-is-removed.md) | Fixed |
+| [A mirror took its own late close for a change at its destination](bug-mirror-takes-a-late-close-for-a-change.md) | Fixed |
 | [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Fixed, but for a limit |
 | [Among 10,000 sessions, a silent leader got every idle client fenced](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md) | Fixed |
 | [A mount's lookups waited for seconds while tasks started on its machine](bug-lookups-wait-for-the-table-of-mounts.md) | Fixed |
@@ -734,15 +741,18 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Fixed |
 | [With read leases, the top directory and root's descriptors were judged by an old mode](bug-leases-judge-by-an-old-mode.md) | Fixed |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
+| [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Fixed |
+| [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Open |
+| [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Fixed |
 | [A moved shot's emptied pass is missed from its new parent](bug-user-moved-shot-hides-an-emptied-pass.md) | Fixed |
 | [A limited mount calls a shot safe whose past it cannot see](bug-user-limited-mount-gives-a-kinder-verdict.md) | Fixed |
 | [A limited mount misses a frame range that is set above its subtree](bug-user-limited-mount-misses-an-inherited-range.md) | Fixed |
 | [Half a second take is safe if it overwrites frames in place](bug-user-frames-overwritten-in-place-mix-nothing.md) | Fixed |
 | [On a render node, `--when-complete` leaves an unsafe snapshot under its name](bug-user-render-node-leaves-an-unsafe-snapshot.md) | Fixed |
-| [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Open |
+| [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Partly fixed |
 | [The console cannot judge frames that each have a directory](bug-user-console-cannot-judge-frame-directories.md) | Fixed |
 | [A killed writer's file is finished if others write too](bug-fix-killed-writer-is-finished.md) | Fixed |
-| [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Open |
+| [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Fixed |
 | [A finished shot such as `1001/beauty.1001.exr` is never safe](bug-fix-numbered-frames-in-their-own-directories-are-refused.md) | Fixed |
 | [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Fixed |
 | [A first take is mixed if its frames are reopened and patched](bug-fix-patched-first-take-is-mixed.md) | Fixed |
@@ -751,6 +761,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A new shot is refused for another directory's past](bug-fix-new-shot-is-refused-for-another-directorys-past.md) | Fixed |
 | [A mirror fails `--when-complete`, and a render node names another's snapshot](bug-fix-provisional-names.md) | Fixed |
 | [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md) | Partly fixed |
+| [A writer that dies just after its `munmap` leaves its finished frame unfinished](bug-crash-after-munmap-spoils-a-finished-frame.md) | Open |
+| [The copy of a mixed take is safe once its frames have been patched](bug-stamped-copy-of-a-mixed-take-is-safe.md) | Fixed |
 | [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
 | [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
 | [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |

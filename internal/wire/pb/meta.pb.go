@@ -81,7 +81,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38, 0}
+	return file_meta_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -747,15 +747,16 @@ func (x *Decision) GetOvertaken() []uint64 {
 // Part is one shard's share of a step, with what it takes for granted. While it
 // is prepared, it is also the lock on those things.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Entries       []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	Links         []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
-	Changes       *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`           // The part gets ESTALE if one of these inodes has another.
-	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"` // As in Step.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Time              int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Entries           []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Links             []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Changes           *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	Tags              []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`                                                     // The part gets ESTALE if one of these inodes has another.
+	Receiving         []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                                           // As in Step.
+	DatesPredecessors bool                   `protobuf:"varint,762,opt,name=dates_predecessors,json=datesPredecessors,proto3" json:"dates_predecessors,omitempty"` // As in Step.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -828,6 +829,13 @@ func (x *Part) GetReceiving() []*Reservation {
 		return x.Receiving
 	}
 	return nil
+}
+
+func (x *Part) GetDatesPredecessors() bool {
+	if x != nil {
+		return x.DatesPredecessors
+	}
+	return false
 }
 
 type Prepared struct {
@@ -3601,6 +3609,11 @@ type Vacancy struct {
 	Removals      uint32                 `protobuf:"varint,4,opt,name=removals,proto3" json:"removals,omitempty"` // For the next file. It takes in this one's rewrites.
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
 	WrittenIndex  uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	PreviousMtime int64                  `protobuf:"varint,765,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // For the next file.
+	// A shard's own files leave none of these.
+	Time          int64    `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
+	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`             // For the next directory.
+	OwnRemovals   uint32   `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3677,6 +3690,95 @@ func (x *Vacancy) GetWrittenIndex() uint64 {
 	return 0
 }
 
+func (x *Vacancy) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *Vacancy) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Vacancy) GetForerunners() []uint64 {
+	if x != nil {
+		return x.Forerunners
+	}
+	return nil
+}
+
+func (x *Vacancy) GetOwnRemovals() uint32 {
+	if x != nil {
+		return x.OwnRemovals
+	}
+	return 0
+}
+
+// Vacancy tells what a free name in a directory was left with. Without a name, it tells what an inode would leave.
+type VacancyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VacancyRequest) Reset() {
+	*x = VacancyRequest{}
+	mi := &file_meta_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VacancyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VacancyRequest) ProtoMessage() {}
+
+func (x *VacancyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VacancyRequest.ProtoReflect.Descriptor instead.
+func (*VacancyRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *VacancyRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *VacancyRequest) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *VacancyRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*ShardSession_Lane   `protobuf:"bytes,470,rep,name=lanes,proto3" json:"lanes,omitempty"` // Up to the highest that it has used here.
@@ -3690,7 +3792,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3804,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3817,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -3763,7 +3865,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3877,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3890,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3823,7 +3925,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3937,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3950,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -4057,7 +4159,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4171,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4184,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -4149,7 +4251,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4263,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4276,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -4236,7 +4338,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4350,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4363,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -4331,7 +4433,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4445,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4458,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -4406,7 +4508,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4520,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4533,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -4545,7 +4647,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4659,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4672,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -4614,7 +4716,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4728,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4741,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -4689,7 +4791,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +4803,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +4816,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -4747,7 +4849,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4861,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4874,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -4793,7 +4895,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +4907,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +4920,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -4849,7 +4951,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +4963,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +4976,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -4923,7 +5025,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4935,7 +5037,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4982,7 +5084,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4994,7 +5096,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5027,15 +5129,16 @@ func (x *Decision_Reach) GetShard() uint32 {
 type Part_EntryEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	Was           uint64                 `protobuf:"varint,2,opt,name=was,proto3" json:"was,omitempty"`    // The inode that the name has now, or 0.
-	Entry         *Entry                 `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"` // Removed if its type is 0. With ino 0, the inode being made.
+	Was           uint64                 `protobuf:"varint,2,opt,name=was,proto3" json:"was,omitempty"`        // The inode that the name has now, or 0.
+	Entry         *Entry                 `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`     // Removed if its type is 0. With ino 0, the inode being made.
+	Leaves        *Vacancy               `protobuf:"bytes,762,opt,name=leaves,proto3" json:"leaves,omitempty"` // From level 3 on, if `was` goes and is no file of this shard. See the shard's successors.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5047,7 +5150,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,19 +5187,29 @@ func (x *Part_EntryEdit) GetEntry() *Entry {
 	return nil
 }
 
+func (x *Part_EntryEdit) GetLeaves() *Vacancy {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
 type Part_LinkEdit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // The directory that loses a link to it, or 0.
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
-	Name          []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ino   uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // The directory that loses a link to it, or 0.
+	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
+	Name  []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
+	// From level 3 on, if its shard cannot know what has had the new name: the counts of the file that has it, or else what the last occupant left.
+	Replaced      *Inode   `protobuf:"bytes,762,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Follows       *Vacancy `protobuf:"bytes,763,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5221,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,6 +5265,20 @@ func (x *Part_LinkEdit) GetName() []byte {
 	return nil
 }
 
+func (x *Part_LinkEdit) GetReplaced() *Inode {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Part_LinkEdit) GetFollows() *Vacancy {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
 type Part_Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -5162,7 +5289,7 @@ type Part_Tag struct {
 
 func (x *Part_Tag) Reset() {
 	*x = Part_Tag{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5301,7 @@ func (x *Part_Tag) String() string {
 func (*Part_Tag) ProtoMessage() {}
 
 func (x *Part_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5341,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5353,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5267,7 +5394,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5406,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5453,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5338,7 +5465,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5380,7 +5507,7 @@ type TimelineCommand_Leaving struct {
 
 func (x *TimelineCommand_Leaving) Reset() {
 	*x = TimelineCommand_Leaving{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5392,7 +5519,7 @@ func (x *TimelineCommand_Leaving) String() string {
 func (*TimelineCommand_Leaving) ProtoMessage() {}
 
 func (x *TimelineCommand_Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5438,7 +5565,7 @@ type TimelineCommand_Alerted struct {
 
 func (x *TimelineCommand_Alerted) Reset() {
 	*x = TimelineCommand_Alerted{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5577,7 @@ func (x *TimelineCommand_Alerted) String() string {
 func (*TimelineCommand_Alerted) ProtoMessage() {}
 
 func (x *TimelineCommand_Alerted) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +5612,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +5624,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5538,7 +5665,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +5677,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5591,7 +5718,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5603,7 +5730,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5777,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5662,7 +5789,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5751,7 +5878,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5763,7 +5890,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5802,7 +5929,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +5941,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5846,7 +5973,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5858,7 +5985,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5891,7 +6018,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6030,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5945,7 +6072,7 @@ type ShardCommand_ListTerms struct {
 
 func (x *ShardCommand_ListTerms) Reset() {
 	*x = ShardCommand_ListTerms{}
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5957,7 +6084,7 @@ func (x *ShardCommand_ListTerms) String() string {
 func (*ShardCommand_ListTerms) ProtoMessage() {}
 
 func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6004,7 +6131,7 @@ type ShardCommand_Reported struct {
 
 func (x *ShardCommand_Reported) Reset() {
 	*x = ShardCommand_Reported{}
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6016,7 +6143,7 @@ func (x *ShardCommand_Reported) String() string {
 func (*ShardCommand_Reported) ProtoMessage() {}
 
 func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6051,7 +6178,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6063,7 +6190,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6244,7 @@ type ShardCommand_Reported_Part struct {
 
 func (x *ShardCommand_Reported_Part) Reset() {
 	*x = ShardCommand_Reported_Part{}
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6129,7 +6256,7 @@ func (x *ShardCommand_Reported_Part) String() string {
 func (*ShardCommand_Reported_Part) ProtoMessage() {}
 
 func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6169,7 +6296,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6181,7 +6308,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6194,7 +6321,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30, 0}
+	return file_meta_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -6227,7 +6354,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6239,7 +6366,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6252,7 +6379,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -6321,7 +6448,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6333,7 +6460,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6346,7 +6473,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 1}
+	return file_meta_proto_rawDescGZIP(), []int{33, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -6370,7 +6497,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[69]
+	mi := &file_meta_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6382,7 +6509,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[69]
+	mi := &file_meta_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6395,7 +6522,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 2}
+	return file_meta_proto_rawDescGZIP(), []int{33, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetShelve() bool {
@@ -6494,23 +6621,27 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xdb\x03\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x92\x05\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
 	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
 	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1aU\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12.\n" +
+	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessors\x1a\x80\x01\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x1aT\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12)\n" +
+	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\xae\x01\n" +
 	"\bLinkEdit\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04name\x18( \x01(\fR\x04name\x1a)\n" +
+	"\x04name\x18( \x01(\fR\x04name\x12+\n" +
+	"\breplaced\x18\xfa\x05 \x01(\v2\x0e.realmfs.InodeR\breplaced\x12+\n" +
+	"\afollows\x18\xfb\x05 \x01(\v2\x10.realmfs.VacancyR\afollows\x1a)\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +
@@ -6800,14 +6931,22 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\x9e\x01\n" +
+	"\a_intact\"\xa2\x02\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bremovals\x18\x04 \x01(\rR\bremovals\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12#\n" +
-	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\"\xa9\x02\n" +
+	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\x12&\n" +
+	"\x0eprevious_mtime\x18\xfd\x05 \x01(\x03R\rpreviousMtime\x12\x13\n" +
+	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x12!\n" +
+	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12\"\n" +
+	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovals\"_\n" +
+	"\x0eVacancyRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"\xa9\x02\n" +
 	"\fShardSession\x121\n" +
 	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
@@ -6952,7 +7091,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6985,246 +7124,251 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand)(nil),                   // 28: realmfs.ShardCommand
 	(*ShardTotals)(nil),                    // 29: realmfs.ShardTotals
 	(*Vacancy)(nil),                        // 30: realmfs.Vacancy
-	(*ShardSession)(nil),                   // 31: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 32: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 33: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 34: realmfs.EraStart
-	(*Mend)(nil),                           // 35: realmfs.Mend
-	(*ShardMend)(nil),                      // 36: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 37: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 38: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 39: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 40: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 41: realmfs.TreeLink
-	(*Locks)(nil),                          // 42: realmfs.Locks
-	(*Remains)(nil),                        // 43: realmfs.Remains
-	(*Relayed)(nil),                        // 44: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 45: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 46: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 47: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 48: realmfs.Part.LinkEdit
-	(*Part_Tag)(nil),                       // 49: realmfs.Part.Tag
-	(*Seed_Mark)(nil),                      // 50: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 51: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 52: realmfs.TimelineCommand.Replan
-	(*TimelineCommand_Leaving)(nil),        // 53: realmfs.TimelineCommand.Leaving
-	(*TimelineCommand_Alerted)(nil),        // 54: realmfs.TimelineCommand.Alerted
-	(*TimelineDir_Branches)(nil),           // 55: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 56: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 57: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 58: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 59: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 60: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 61: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 62: realmfs.ShardCommand.Void
-	(*ShardCommand_ListTerms)(nil),         // 63: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Reported)(nil),          // 64: realmfs.ShardCommand.Reported
-	(*ShardCommand_Delivered_Stretch)(nil), // 65: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardCommand_Reported_Part)(nil),     // 66: realmfs.ShardCommand.Reported.Part
-	(*ShardSession_Lane)(nil),              // 67: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 68: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 69: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 70: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 71: realmfs.Snapshot
-	(*MapChange)(nil),                      // 72: realmfs.MapChange
-	(*Quota)(nil),                          // 73: realmfs.Quota
-	(*Backups)(nil),                        // 74: realmfs.Backups
-	(*RestoreTrace)(nil),                   // 75: realmfs.RestoreTrace
-	(*Restore)(nil),                        // 76: realmfs.Restore
-	(*EditCounts)(nil),                     // 77: realmfs.EditCounts
-	(*Inode)(nil),                          // 78: realmfs.Inode
-	(*Changes)(nil),                        // 79: realmfs.Changes
-	(*Reservation)(nil),                    // 80: realmfs.Reservation
-	(*Header)(nil),                         // 81: realmfs.Header
-	(*LogPoint)(nil),                       // 82: realmfs.LogPoint
-	(*Holder)(nil),                         // 83: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 84: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 85: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 86: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 87: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 88: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 89: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 90: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 91: realmfs.KeepRequest
-	(*Chore)(nil),                          // 92: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 93: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 94: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 95: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 96: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 97: realmfs.Recovery
-	(*Session)(nil),                        // 98: realmfs.Session
-	(*Place)(nil),                          // 99: realmfs.Place
-	(*Schedule)(nil),                       // 100: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 101: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 102: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 103: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 104: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 105: realmfs.StripeCommand
-	(*Mark)(nil),                           // 106: realmfs.Mark
-	(*Outcome)(nil),                        // 107: realmfs.Outcome
-	(*Empty)(nil),                          // 108: realmfs.Empty
-	(*TreeEdit)(nil),                       // 109: realmfs.TreeEdit
-	(*Lock)(nil),                           // 110: realmfs.Lock
-	(*Entry)(nil),                          // 111: realmfs.Entry
+	(*VacancyRequest)(nil),                 // 31: realmfs.VacancyRequest
+	(*ShardSession)(nil),                   // 32: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 33: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 34: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 35: realmfs.EraStart
+	(*Mend)(nil),                           // 36: realmfs.Mend
+	(*ShardMend)(nil),                      // 37: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 38: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 39: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 40: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 41: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 42: realmfs.TreeLink
+	(*Locks)(nil),                          // 43: realmfs.Locks
+	(*Remains)(nil),                        // 44: realmfs.Remains
+	(*Relayed)(nil),                        // 45: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 46: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 47: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 48: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 49: realmfs.Part.LinkEdit
+	(*Part_Tag)(nil),                       // 50: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 51: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 52: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 53: realmfs.TimelineCommand.Replan
+	(*TimelineCommand_Leaving)(nil),        // 54: realmfs.TimelineCommand.Leaving
+	(*TimelineCommand_Alerted)(nil),        // 55: realmfs.TimelineCommand.Alerted
+	(*TimelineDir_Branches)(nil),           // 56: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 57: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 58: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 59: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 60: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 61: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 62: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 63: realmfs.ShardCommand.Void
+	(*ShardCommand_ListTerms)(nil),         // 64: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Reported)(nil),          // 65: realmfs.ShardCommand.Reported
+	(*ShardCommand_Delivered_Stretch)(nil), // 66: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardCommand_Reported_Part)(nil),     // 67: realmfs.ShardCommand.Reported.Part
+	(*ShardSession_Lane)(nil),              // 68: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 69: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 70: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 71: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 72: realmfs.Snapshot
+	(*MapChange)(nil),                      // 73: realmfs.MapChange
+	(*Quota)(nil),                          // 74: realmfs.Quota
+	(*Backups)(nil),                        // 75: realmfs.Backups
+	(*RestoreTrace)(nil),                   // 76: realmfs.RestoreTrace
+	(*Restore)(nil),                        // 77: realmfs.Restore
+	(*EditCounts)(nil),                     // 78: realmfs.EditCounts
+	(*Inode)(nil),                          // 79: realmfs.Inode
+	(*Changes)(nil),                        // 80: realmfs.Changes
+	(*Reservation)(nil),                    // 81: realmfs.Reservation
+	(*Header)(nil),                         // 82: realmfs.Header
+	(*LogPoint)(nil),                       // 83: realmfs.LogPoint
+	(*Holder)(nil),                         // 84: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 85: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 86: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 87: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 88: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 89: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 90: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 91: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 92: realmfs.KeepRequest
+	(*Chore)(nil),                          // 93: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 94: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 95: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 96: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 97: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 98: realmfs.Recovery
+	(*Session)(nil),                        // 99: realmfs.Session
+	(*Place)(nil),                          // 100: realmfs.Place
+	(*Schedule)(nil),                       // 101: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 102: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 103: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 104: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 105: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 106: realmfs.StripeCommand
+	(*Mark)(nil),                           // 107: realmfs.Mark
+	(*Outcome)(nil),                        // 108: realmfs.Outcome
+	(*Empty)(nil),                          // 109: realmfs.Empty
+	(*TreeEdit)(nil),                       // 110: realmfs.TreeEdit
+	(*Lock)(nil),                           // 111: realmfs.Lock
+	(*Entry)(nil),                          // 112: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	71,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	72,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	72,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	73,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	73,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	36,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	74,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	37,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	71,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	74,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	75,  // 10: realmfs.Recovered.shelved:type_name -> realmfs.RestoreTrace
-	76,  // 11: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	45,  // 12: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	75,  // 13: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	77,  // 14: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	72,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	75,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	76,  // 10: realmfs.Recovered.shelved:type_name -> realmfs.RestoreTrace
+	77,  // 11: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	46,  // 12: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	76,  // 13: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	78,  // 14: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 15: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	45,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	78,  // 17: realmfs.Decision.made:type_name -> realmfs.Inode
-	46,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	47,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	48,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	79,  // 21: realmfs.Part.changes:type_name -> realmfs.Changes
-	49,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	80,  // 23: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	46,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	79,  // 17: realmfs.Decision.made:type_name -> realmfs.Inode
+	47,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	48,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	49,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	80,  // 21: realmfs.Part.changes:type_name -> realmfs.Changes
+	50,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	81,  // 23: realmfs.Part.receiving:type_name -> realmfs.Reservation
 	5,   // 24: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 25: realmfs.Prepared.part:type_name -> realmfs.Part
-	81,  // 26: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	82,  // 26: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 27: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	50,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	82,  // 29: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	82,  // 30: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	51,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	83,  // 29: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	83,  // 30: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 31: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 32: realmfs.Events.seed:type_name -> realmfs.Seed
-	34,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
-	82,  // 34: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	50,  // 35: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	50,  // 36: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	45,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	71,  // 38: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	51,  // 39: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	72,  // 40: realmfs.Seed.map:type_name -> realmfs.MapChange
-	73,  // 41: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	81,  // 42: realmfs.AlertRequest.header:type_name -> realmfs.Header
-	81,  // 43: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	83,  // 44: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	54,  // 45: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
-	84,  // 46: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	85,  // 47: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	86,  // 48: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	87,  // 49: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	35,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
+	83,  // 34: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	51,  // 35: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	51,  // 36: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	46,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	72,  // 38: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	52,  // 39: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	73,  // 40: realmfs.Seed.map:type_name -> realmfs.MapChange
+	74,  // 41: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	82,  // 42: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	82,  // 43: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	84,  // 44: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	55,  // 45: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	85,  // 46: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	86,  // 47: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	87,  // 48: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	88,  // 49: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 50: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	88,  // 51: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	52,  // 52: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	89,  // 53: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	90,  // 54: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	91,  // 55: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	89,  // 51: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	53,  // 52: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	90,  // 53: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	91,  // 54: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	92,  // 55: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	21,  // 56: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	92,  // 57: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	93,  // 58: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	94,  // 59: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	33,  // 60: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	95,  // 61: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	96,  // 62: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	53,  // 63: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	93,  // 57: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	94,  // 58: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	95,  // 59: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	34,  // 60: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	96,  // 61: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	97,  // 62: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	54,  // 63: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
 	20,  // 64: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	82,  // 65: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	97,  // 66: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	74,  // 67: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	98,  // 68: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	83,  // 65: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	98,  // 66: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	75,  // 67: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	99,  // 68: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 69: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	20,  // 70: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	55,  // 71: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	56,  // 72: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	75,  // 73: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	71,  // 74: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	56,  // 71: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	57,  // 72: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	76,  // 73: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	72,  // 74: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 75: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	71,  // 76: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	99,  // 77: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	99,  // 78: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	72,  // 76: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	100, // 77: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	100, // 78: realmfs.RestoreRecord.target:type_name -> realmfs.Place
 	14,  // 79: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	71,  // 80: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	71,  // 81: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	72,  // 80: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	72,  // 81: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	14,  // 82: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	100, // 83: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	71,  // 84: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	83,  // 85: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	101, // 83: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	72,  // 84: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	84,  // 85: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	12,  // 86: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	101, // 87: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	102, // 87: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	8,   // 88: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	58,  // 89: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	60,  // 90: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	61,  // 91: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	102, // 92: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	82,  // 93: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	103, // 94: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	62,  // 95: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	104, // 96: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	104, // 97: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	105, // 98: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	63,  // 99: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	64,  // 100: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	106, // 101: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	50,  // 102: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	67,  // 103: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 104: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	107, // 105: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	70,  // 106: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	69,  // 107: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	68,  // 108: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	35,  // 109: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	108, // 110: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	76,  // 111: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	82,  // 112: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	82,  // 113: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	72,  // 114: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	73,  // 115: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	74,  // 116: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	109, // 117: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	71,  // 118: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	71,  // 119: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	36,  // 120: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	45,  // 121: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 122: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	71,  // 123: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	78,  // 124: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	81,  // 125: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	72,  // 126: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	75,  // 127: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	71,  // 128: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	81,  // 129: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 130: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	47,  // 131: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	78,  // 132: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	45,  // 133: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	71,  // 134: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	110, // 135: realmfs.Locks.locks:type_name -> realmfs.Lock
-	78,  // 136: realmfs.Remains.inode:type_name -> realmfs.Inode
-	83,  // 137: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	111, // 138: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 139: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	72,  // 140: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	57,  // 141: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	80,  // 142: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	59,  // 143: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	65,  // 144: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	66,  // 145: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	73,  // 146: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 147: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	72,  // 148: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	75,  // 149: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	99,  // 150: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	36,  // 151: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	152, // [152:152] is the sub-list for method output_type
-	152, // [152:152] is the sub-list for method input_type
-	152, // [152:152] is the sub-list for extension type_name
-	152, // [152:152] is the sub-list for extension extendee
-	0,   // [0:152] is the sub-list for field type_name
+	59,  // 89: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	61,  // 90: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	62,  // 91: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	103, // 92: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	83,  // 93: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	104, // 94: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	63,  // 95: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	105, // 96: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	105, // 97: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	106, // 98: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	64,  // 99: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	65,  // 100: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	107, // 101: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	51,  // 102: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	82,  // 103: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 104: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 105: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	108, // 106: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 107: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 108: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 109: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	36,  // 110: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	109, // 111: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	77,  // 112: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	83,  // 113: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	83,  // 114: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 115: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 116: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 117: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	110, // 118: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 119: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 120: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	37,  // 121: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	46,  // 122: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 123: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 124: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 125: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	82,  // 126: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 127: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 128: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 129: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	82,  // 130: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 131: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	48,  // 132: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 133: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	46,  // 134: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 135: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	111, // 136: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 137: realmfs.Remains.inode:type_name -> realmfs.Inode
+	84,  // 138: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	112, // 139: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	30,  // 140: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 141: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	30,  // 142: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	5,   // 143: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 144: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 145: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	81,  // 146: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 147: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 148: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 149: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 150: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 151: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 152: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 153: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	100, // 154: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	37,  // 155: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	156, // [156:156] is the sub-list for method output_type
+	156, // [156:156] is the sub-list for method input_type
+	156, // [156:156] is the sub-list for extension type_name
+	156, // [156:156] is the sub-list for extension extendee
+	0,   // [0:156] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -7312,7 +7456,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Count)(nil),
 	}
 	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[32].OneofWrappers = []any{
+	file_meta_proto_msgTypes[33].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -7325,14 +7469,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

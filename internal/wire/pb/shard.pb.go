@@ -1220,6 +1220,7 @@ type SnapshotsRequest struct {
 	BesidesIn     uint64 `protobuf:"varint,761,opt,name=besides_in,json=besidesIn,proto3" json:"besides_in,omitempty"` // If set, without the ancestors' snapshots in which it had this parent.
 	After         uint64 `protobuf:"varint,331,opt,name=after,proto3" json:"after,omitempty"`                          // Only those with a higher sequence.
 	Limit         uint32 `protobuf:"varint,332,opt,name=limit,proto3" json:"limit,omitempty"`                          // At most so many, unless it is 0. A page may be shorter in any case.
+	Forerunner    uint64 `protobuf:"varint,762,opt,name=forerunner,proto3" json:"forerunner,omitempty"`                // Those that hold this one of the directory's Inode.forerunners, instead.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1321,13 @@ func (x *SnapshotsRequest) GetAfter() uint64 {
 func (x *SnapshotsRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *SnapshotsRequest) GetForerunner() uint64 {
+	if x != nil {
+		return x.Forerunner
 	}
 	return 0
 }
@@ -2293,14 +2301,15 @@ type Step struct {
 	//	*Step_SetAttr
 	//	*Step_SetXattr
 	//	*Step_SetLock
-	Op            isStep_Op      `protobuf_oneof:"op"`
-	Tags          []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
-	OverQuota     bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
-	MayPostpone   bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
-	Postponed     bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
-	Receiving     []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                         // Those that its caller holds, at most wire.MaxReceiving.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Op                isStep_Op      `protobuf_oneof:"op"`
+	Tags              []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                                            // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
+	OverQuota         bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`                          // Set by the shard's leader: refuse it, if nothing else does.
+	MayPostpone       bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"`                   // Its caller waits, and offers it again after the outcome wire.Postponed.
+	Postponed         bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                                          // Set by the shard's leader: give it that outcome.
+	Receiving         []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                                           // Those that its caller holds, at most wire.MaxReceiving.
+	DatesPredecessors bool           `protobuf:"varint,762,opt,name=dates_predecessors,json=datesPredecessors,proto3" json:"dates_predecessors,omitempty"` // Set by the shard's leader from level 3 on: keep Inode.previous_mtime.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -2452,6 +2461,13 @@ func (x *Step) GetReceiving() []*Reservation {
 		return x.Receiving
 	}
 	return nil
+}
+
+func (x *Step) GetDatesPredecessors() bool {
+	if x != nil {
+		return x.DatesPredecessors
+	}
+	return false
 }
 
 type isStep_Op interface {
@@ -5325,6 +5341,9 @@ type SetAttr_History struct {
 	WrittenMtime  int64                  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
 	PatchedIndex  uint64                 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"` // Only in logs from before patches.
 	Patches       uint32                 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
+	UnpatchedSize uint64                 `protobuf:"varint,883,opt,name=unpatched_size,json=unpatchedSize,proto3" json:"unpatched_size,omitempty"`
+	PreviousMtime int64                  `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"`
+	RemovedTime   int64                  `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"` // Only with it does a directory get the history.
 	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
 	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
 	Unordered     bool                   `protobuf:"varint,4,opt,name=unordered,proto3" json:"unordered,omitempty"` // Its written_index becomes unknown instead.
@@ -5386,6 +5405,27 @@ func (x *SetAttr_History) GetPatchedIndex() uint64 {
 func (x *SetAttr_History) GetPatches() uint32 {
 	if x != nil {
 		return x.Patches
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetUnpatchedSize() uint64 {
+	if x != nil {
+		return x.UnpatchedSize
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetRemovedTime() int64 {
+	if x != nil {
+		return x.RemovedTime
 	}
 	return 0
 }
@@ -5676,7 +5716,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
-	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xa8\x02\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xc9\x02\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -5688,7 +5728,10 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"besides_in\x18\xf9\x05 \x01(\x04R\tbesidesIn\x12\x15\n" +
 	"\x05after\x18\xcb\x02 \x01(\x04R\x05after\x12\x15\n" +
-	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\"r\n" +
+	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\x12\x1f\n" +
+	"\n" +
+	"forerunner\x18\xfa\x05 \x01(\x04R\n" +
+	"forerunner\"r\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
@@ -5772,7 +5815,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xa9\x04\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xd9\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -5788,7 +5831,8 @@ const file_shard_proto_rawDesc = "" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
 	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponed\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingB\x04\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12.\n" +
+	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessorsB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
@@ -5861,7 +5905,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xfc\x05\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf0\x06\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5877,12 +5921,15 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xeb\x01\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xdf\x02\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
 	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x19\n" +
-	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12\x1a\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12&\n" +
+	"\x0eunpatched_size\x18\xf3\x06 \x01(\x04R\runpatchedSize\x12&\n" +
+	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12\"\n" +
+	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
 	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +
 	"\tunordered\x18\x04 \x01(\bR\tunorderedB\a\n" +

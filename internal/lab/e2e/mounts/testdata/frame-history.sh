@@ -188,3 +188,48 @@ await . first
 render beauty 3 4
 stamp 1 2 3 4
 judged . mixed
+
+# With no snapshot: that half take, tasks that save twice side by side, and a whole take that removes only some frames first.
+saves() { mkdir "$A/$1" && cd "$A/$1" && realmfs snapshot range . 1-4 && for n in "${@:2}"; do render beauty "$n" "$n"; done; }
+saves evened-bare 1 2 1 2 3 4 3 4
+afresh mixed
+saves side-by-side 1 1 2 2 3 4 3 4
+judged . safe
+saves two-means 1 2 3 4
+rm beauty.[12].png
+render beauty 1 4
+afresh safe
+
+# A stamp reaches the copies of small frames as a rewrite of each, which is no whole take.
+saves restamped 1 2 3 4 3 4
+for name in half stamped; do
+  [[ $name == half ]] || stamp 1 2 3 4
+  await . $name --mixed
+  realmfs sync .snap/$name "$B/by-snapshot"
+  realmfs sync . "$B/live"
+  await "$B/live" $name --mixed
+done
+judged "$B/by-snapshot" mixed
+judged "$B/live" mixed
+
+# A rollback takes half a take out of the copies too.
+saves taken-back 1 2 3 4
+await . first
+render beauty 1 2
+afresh mixed
+realmfs snapshot rollback . first --yes
+both safe
+
+# One save of every frame since a snapshot: a stamp after the range has grown, and a take in place after half of one.
+saves longer 1 2
+stamp 1 2
+render beauty 3 4
+await . longer
+stamp 1 2 3 4
+judged . safe
+skipping 8 1
+await . half --mixed
+skipping 8 4 3 2 1
+await . whole
+skipping 8 2 3 4
+judged . mixed
