@@ -164,7 +164,7 @@ func (r *round) revisit(ctx context.Context, wait time.Duration) {
 
 // tend does nothing while a shard with a part of the directory has yet to apply its newest snapshot. A recovery
 // would not keep that one whole, so it can take no other's place, and nor could any later one.
-// While only a shard that has left is behind, snapshots take the places of those that it lacks too.
+// While only a shard that has left is behind, snapshots are taken, but none expires.
 func (r *round) tend(ctx context.Context, t turn) error {
 	s := r.schedule
 	taken, spread := r.timeline.Realm(t.dir)
@@ -178,13 +178,16 @@ func (r *round) tend(ctx context.Context, t turn) error {
 	if len(taken) > 0 {
 		newest := taken[len(taken)-1]
 		hasLeft := func(shard uint32) bool { return !slices.Contains(spread.Shards, shard) }
-		present := &pb.Snapshot{Name: newest.Name, Sequence: newest.Sequence, Shards: slices.DeleteFunc(slices.Clone(newest.Shards), hasLeft)}
-		if !r.isApplied(ctx, present) {
-			r.later = append(r.later, turn{t.dir, t.taken, present})
+		awaited := &pb.Snapshot{Name: newest.Name, Sequence: newest.Sequence, Shards: slices.DeleteFunc(slices.Clone(newest.Shards), hasLeft)}
+		if t.taken { // Only the expiry is left.
+			awaited = newest
+		}
+		if !r.isApplied(ctx, awaited) {
+			r.later = append(r.later, turn{t.dir, t.taken, awaited})
 			return nil
 		}
 		if !r.isApplied(ctx, newest) {
-			unwanted = slices.DeleteFunc(unwanted, func(older *pb.Snapshot) bool { return r.isApplied(ctx, older) })
+			unwanted = nil
 		}
 		chore.Successor, chore.SuccessorName = newest.Sequence, newest.Name
 		wanted = wanted && r.isStale(ctx, newest, spread)
