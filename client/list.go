@@ -45,6 +45,9 @@ func (c *Client) List(ctx context.Context, dir Node, after string, limit int, at
 		}
 		page, err = c.list(ctx, dir, after, limit, attrs)
 	}
+	if err == nil {
+		err = c.refuseIfSetAside(ctx, dir, false)
+	}
 	if err == nil && attrs {
 		err = c.fillAttrs(ctx, page.Entries)
 	}

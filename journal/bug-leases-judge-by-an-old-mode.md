@@ -5,6 +5,7 @@
 **Found by** Developers (models), by reading.
 
 **Seen** For up to a second after another mount's `chmod`, a user could still pass the mount's top, and root's `faccessat` on a descriptor found a file executable.
+An independent tester (a model) also got the top's old extended attributes.
 
 **Cause** The kernel could keep the top's attributes for a second. And root was exempt from the rule that a check by descriptor gets the latest attributes.
 

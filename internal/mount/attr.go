@@ -227,6 +227,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	}
 	handle, _ := in.GetFh()
 	r.attribute(handle)
+	r.noteChangeBelow()
 	_, resizes := in.GetSize()
 	if resizes && r.sendsTruncationBack(in) {
 		r.waitsUnlocked = true

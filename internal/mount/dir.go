@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"sync"
 	"syscall"
 
@@ -55,7 +56,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 		after = l.entry(len(l.entries) - 1).Name
 	}
 	page, err := r.list(after, attrs)
-	if err != nil {
+	if err := cmp.Or(r.refuseListingIfSetAside(), err); err != nil {
 		return err
 	}
 	if len(l.entries) == 0 {

@@ -77,7 +77,14 @@ func (r *request) checkCoveredPlace() fuse.Status {
 	if len(r.coveredViewsHere()) == 0 || r.ownWalker().watch.SystemCall(r.caller.Pid).StatsDescriptor() {
 		return fuse.OK
 	}
-	return r.checkPlace()
+	status := r.checkPlace()
+	if status.Ok() && r.node.canMove() && r.table.IsDisplaced(r.node) {
+		// It has been away and is back. The task's own paths end at the bind, so a guide must look its name up again.
+		if _, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest); err == nil {
+			_, _ = r.followBriefly(at) // The next use tries again.
+		}
+	}
+	return status
 }
 
 func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
@@ -99,7 +106,7 @@ func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
 	return fuse.OK
 }
 
-// noteChangeBelow follows attribute for a change. That may start in a working directory below a live one, and so pass no checkPlace.
+// noteChangeBelow follows attribute for a change. That may come by a descriptor, or start in a working directory below a live one, and so pass no checkPlace.
 func (r *request) noteChangeBelow() {
 	if len(r.origin.Tasks) == 0 {
 		return
@@ -108,8 +115,8 @@ func (r *request) noteChangeBelow() {
 	if caller.IsVisible(r.caller.Pid) {
 		t, _ = r.callersTask()
 	}
-	for n, depth := r.table.Parent(r.node), 0; n != nil && depth <= realm.MaxDepth; n, depth = r.table.Parent(n), depth+1 {
-		if t = cmp.Or(t, n.task.Load()); t != nil && (depth > 0 || r.node.ID.IsDir()) && slices.Contains(t.live, n.ID.Ino) {
+	for n, depth := r.node, 0; n != nil && depth <= realm.MaxDepth; n, depth = r.table.Parent(n), depth+1 {
+		if t = cmp.Or(t, n.task.Load()); t != nil && slices.Contains(t.live, n.ID.Ino) {
 			t.changedBelow.LoadOrStore(n.ID, true)
 		}
 	}

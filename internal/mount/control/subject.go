@@ -79,6 +79,9 @@ func (s Subject) FindSnapshot(name string) (client.Snapshot, error) {
 // may not list. It gives ENOMEM if the mount has too little memory for this user.
 func (s Subject) Diff(from, to uint64, progress func(names uint64)) ([]client.Change, error) {
 	changes, _, err := s.diff(message{From: from, To: to}, progress)
+	if errors.Is(err, ErrUnprovedGroups) {
+		err = errors.New("the mount cannot tell which directories your groups may read; run this outside any user namespace, on a writable mount, or as root")
+	}
 	return changes, err
 }
 

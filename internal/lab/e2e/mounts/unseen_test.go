@@ -217,3 +217,16 @@ func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
 	})
 	check(t, err)
 }
+
+func TestADiffFailsThatDependsOnGroupsWhichNobodyCanName(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	labtest.NeedTool(t, "setpriv")
+	playInContainers(t, scenario{"diff", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, `diff() { setpriv --reuid 1001 --regid 1001 --groups 4000 "$@" `+labtest.Binary(t)+` snapshot diff . s 2>&1; }
+			mkdir -m 770 team; chgrp 4000 team; mkdir .snap/s; touch open
+			[[ $(diff unshare --map-current-user) == *open* ]]
+			touch team/new
+			[[ $(diff) == *team/new* && $(diff unshare --map-current-user) == *"cannot tell"* ]]`)
+	}})
+}
