@@ -111,13 +111,16 @@ func (r *request) noteChangeBelow() {
 	if len(r.origin.Tasks) == 0 {
 		return
 	}
-	var t *task
+	authors := r.node.finders.all() // A hidden caller may be any of them.
 	if caller.IsVisible(r.caller.Pid) {
-		t, _ = r.callersTask()
+		t, _ := r.callersTask()
+		authors = []*task{t}
 	}
 	for n, depth := r.node, 0; n != nil && depth <= realm.MaxDepth; n, depth = r.table.Parent(n), depth+1 {
-		if t = cmp.Or(t, n.task.Load()); t != nil && slices.Contains(t.live, n.ID.Ino) {
-			t.changedBelow.LoadOrStore(n.ID, true)
+		for _, t := range append(authors, n.task.Load()) {
+			if t != nil && slices.Contains(t.live, n.ID.Ino) {
+				t.changedBelow.LoadOrStore(n.ID, true)
+			}
 		}
 	}
 }
