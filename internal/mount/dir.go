@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,6 +27,8 @@ type listing struct {
 
 	shelf     *shelf // If set, it has the names and the entries.
 	shelvedAt int64
+
+	draft atomic.Pointer[draft]
 }
 
 type listed struct {
@@ -158,7 +161,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	f.table.Release(f.table.Node(in.NodeId), false)
-	f.dirs.take(in.Fh)
+	f.dirs.take(in.Fh).setDraft(nil)
 	f.releaseTask(in.Fh)
 	f.receivers.remove(in.Fh)
 }
