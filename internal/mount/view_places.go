@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"path"
 	"slices"
 	"syscall"
