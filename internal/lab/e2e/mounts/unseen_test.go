@@ -55,14 +55,18 @@ func resetBlind(t *testing.T, cluster *local.Cluster, proc string) *os.File {
 	dir := cluster.MountPath(0)
 	held := open(t, dir+"/pid", os.O_RDONLY)
 	check(t, errors.Join(os.Remove(proc), unix.Flock(int(held.Fd()), unix.LOCK_EX)))
+	fenceAndReset(t, cluster)
+	return held
+}
+
+func fenceAndReset(t *testing.T, cluster *local.Cluster) {
 	fenceAll(t, cluster)
 	labtest.Eventually(t, time.Minute, func() error {
-		if heldUpBy, err := control.Reset(dir); len(heldUpBy) == 0 {
+		if heldUpBy, err := control.Reset(cluster.MountPath(0)); len(heldUpBy) == 0 {
 			return errors.Join(errors.New("it is not stuck"), err)
 		}
 		return nil
 	})
-	return held
 }
 
 func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
@@ -74,6 +78,22 @@ func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
 	dir, held := cluster.MountPath(0), resetBlind(t, cluster, proc)
 	wantErrno(t, os.Mkdir(dir+"/unlocked", 0o755), syscall.EIO)
 	_ = held.Close() // It reports the loss.
+	wantChanges(t, dir)
+}
+
+func TestAResetLetsNoProgramGoOnWhoseMappingKeptItsLock(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	write(t, dir+"/db", "x")
+	file := open(t, dir+"/db", os.O_RDONLY)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ, syscall.MAP_SHARED)
+	check(t, errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_EX), file.Close()))
+	fenceAndReset(t, cluster)
+	err = os.Mkdir(dir+"/unlocked", 0o755)
+	check(t, syscall.Munmap(mapping))
+	wantErrno(t, err, syscall.EIO)
 	wantChanges(t, dir)
 }
 
