@@ -720,11 +720,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A snapshot that had waited for a shard had saves from after its date](bug-fix2-waiting-snapshot-is-misdated.md) | Fixed |
 | [After a pause of another crew, an undo snapshot blocked its parent's rollback](bug-fix2-moved-undo-blocks-a-rollback.md) | Fixed |
 | [An older pin kept a new one waiting for a shard that had left](bug-fix2-pin-waits-for-a-shard-that-left.md) | Fixed |
-| [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Open |
 | [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Fixed |
 | [With read leases, the top directory and root's descriptors were judged by an old mode](bug-leases-judge-by-an-old-mode.md) | Fixed |
 | [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Fixed |
-| [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Open |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
 | [A moved shot's emptied pass is missed from its new parent](bug-user-moved-shot-hides-an-emptied-pass.md) | Fixed |
 | [A limited mount calls a shot safe whose past it cannot see](bug-user-limited-mount-gives-a-kinder-verdict.md) | Fixed |

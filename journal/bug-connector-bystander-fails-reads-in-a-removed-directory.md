@@ -10,4 +10,7 @@
 
 **Fix** A thread counts as changing something there only if it has that directory as its working directory, or by a descriptor. A change by way of another process's link in procfs is therefore not refused.
 
+Another tester (a model) found that a shell's background job has that directory too. So the mount also reads how the change's paths begin, and passes over absolute ones.
+A read that meets the same user's change by a relative path there can still be refused with it.
+
 **Test** `TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory`.

@@ -22,7 +22,7 @@ Sending the leases with the commit would save the round trip, but was not built.
 `TestAClientWhoseClocksHaveStoppedChangesNothingThroughAnOldName` in `client` and `TestOnlyAReadGoesByAReadLease` in `e2e/mounts` fail without it.
 With the option, a change now takes the round trips that it takes without. A mount that cannot trace its callers gains nothing from the option for paths. One that can reads procfs once for each step.
 
-**What is left** For 0.5 s such a mount answers `stat`, `access`, `readlink` and `execve` by old names, as does the library's `ReadFile`. `TestAClientWhoseClocksHaveStoppedReadsNothingOld` shows it, and is marked.
+**What is left** For 0.5 s such a mount answers `stat`, `access` and `execve` by old names, as does the library's `ReadFile`. `TestAClientWhoseClocksHaveStoppedReadsNothingOld` shows it, and is marked.
 [No open or change does](bug-fix2-rm-follows-an-old-name.md).
 
 **Why no fix seems to exist** A read under a lease sends nothing: that is what the option asks for. A machine that was paused with its clocks has, until a message arrives, the same state as one that was not, so it gives the same answer.

@@ -59,8 +59,8 @@ func (r *request) seemsToChangeByPath() bool {
 	if caller.IsVisible(r.caller.Pid) || !r.host.ShowsAll() {
 		return r.systemCall().ChangesByPath()
 	}
-	// No name leads here, so a thread that does not hold the directory is changing something else.
-	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.Call().ChangesByPath() && t.MayHold(r.shownFile()) })
+	// No name leads here, so a path that starts elsewhere cannot pass.
+	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.MayChangeFrom(r.shownFile()) })
 	return changes || !known
 }
 

@@ -103,7 +103,10 @@ func (c SystemCall) ChecksEveryStep() bool {
 }
 
 // These are the numbers on amd64 of calls that newer processors lack. The C library still makes some of them.
-const oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink = 4, 6, 21, 82, 84, 87
+const (
+	oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink                     = 4, 6, 21, 82, 84, 87
+	oldMkdir, oldCreat, oldLink, oldSymlink, oldChmod, oldChown, oldLchown, oldMknod = 83, 85, 86, 88, 90, 92, 94, 133
+)
 
 // ShowsNoAttributes reports whether the call is known to use attributes only for checking permissions.
 func (c SystemCall) ShowsNoAttributes() bool {
@@ -168,7 +171,6 @@ func (c SystemCall) MayRename() bool {
 // ChangesByPath reports whether the call is known to change what a path leads to.
 // All such calls but bind walk their path a second time after ESTALE, and that one is left out.
 func (c SystemCall) ChangesByPath() bool {
-	const oldMkdir, oldCreat, oldLink, oldSymlink, oldChmod, oldChown, oldLchown, oldMknod = 83, 85, 86, 88, 90, 92, 94, 133
 	switch c.Number {
 	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
 		unix.SYS_TRUNCATE, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT,
@@ -185,16 +187,35 @@ func (c SystemCall) ChangesByPath() bool {
 	return isOpen && flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
 }
 
+// changedPaths returns the addresses of the paths of a call that ChangesByPath.
+func (c SystemCall) changedPaths() []uint64 {
+	first, second, third, fourth := c.Descriptor, c.Address, c.Count, c.Offset
+	switch c.Number {
+	case unix.SYS_LINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		return []uint64{second, fourth}
+	case unix.SYS_SYMLINKAT:
+		return []uint64{third}
+	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_OPENAT:
+		return []uint64{second}
+	}
+	switch c.Number {
+	case oldLink, oldRename:
+		return []uint64{first, second}
+	case oldSymlink:
+		return []uint64{second}
+	}
+	return []uint64{first}
+}
+
 // OnlyLooks reports whether the call is known to change nothing by a path, and to keep nothing that a later change could start from.
-// So no open counts: a descriptor for reading will do for unlinkat, fchmod, flock or an ioctl.
+// So no open counts: a descriptor for reading will do for unlinkat, fchmod, flock or an ioctl. Nor does readlink, whose answer is a path.
 func (c SystemCall) OnlyLooks() bool {
 	switch c.Number {
-	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT, unix.SYS_STATFS, unix.SYS_EXECVE,
+	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_STATFS, unix.SYS_EXECVE,
 		unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR:
 		return !c.MayBeNarrow
 	}
-	const oldReadlink = 89
-	isOld := (c.Number == oldAccess || c.Number == oldReadlink) && runtime.GOARCH == "amd64"
+	isOld := c.Number == oldAccess && runtime.GOARCH == "amd64"
 	return !c.MayBeNarrow && (isOld || c.IsStat() || c.ReadsXattr())
 }
 

@@ -227,6 +227,7 @@ func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
 	check(t, errors.Join(os.RemoveAll(d.a+"/sq1/shot"), cluster.Pause(paused)))
 	bystander := exec.Command("mkdir", d.a+"/other")
 	bystander.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: 2078}}
+	bystander.ExtraFiles = []*os.File{shot} // As a background job has its shell's directory.
 	check(t, bystander.Start())
 	defer func() { check(t, errors.Join(cluster.Resume(paused), bystander.Wait())) }()
 	labtest.Eventually(t, time.Minute, func() error {
