@@ -13,3 +13,4 @@
 **Test** `TestATaskInARenamedLiveDirectoryTakesNoNameFromOthers`.
 
 **Cost** A `stat` of the moved directory itself, by a path, now fails the task too.
+By reading, one of a name in it that also has `AT_EMPTY_PATH` is taken for an `fstat`, and is answered.
