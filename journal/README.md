@@ -174,6 +174,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [One level for all formats](format-levels.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Replacing a mount's program](remount.md)
+- [Testers' leads on the servers](leads-of-the-servers.md)
 - [Opening the disks of 0.1 and 34e1abb](old-disks.md)
 
 ### Testing
@@ -196,6 +197,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Campaigns of faults](campaigns.md)
 - [An independent check of the promises, at level 3](check-of-level-3.md)
 - [A second check of level 3](second-check-of-level-3.md)
+- [A third check of level 3](third-check-of-level-3.md)
 - [What the fixes of level 3 cost](cost-of-level-3.md)
 - [Changes to the fault tests and their judge](test-changes.md)
 - [Where the documents of ced2b657 disagreed](documents-that-disagreed.md)
@@ -248,7 +250,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A forced recovery that lost nothing left a shot without any of its scheduled snapshots](bug-raft-recovery-deletes-all-scheduled-snapshots.md) | Fixed |
 | [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md) | A limit |
 | [The timeline had a store's proof that events were lost, forgot it, and went on as healthy](bug-leads-proof-of-old-disks-is-forgotten.md) | Fixed |
-| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | A limit |
+| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | Partly |
 | [On a shard with many hard links, a forced recovery never ended](bug-leads-hard-links-hang-a-recovery.md) | Fixed |
 | [After one machine was added to a full cluster, new files had all three copies on it, under "Healthy"](bug-store-three-copies-on-one-machine.md) | Fixed |
 | [Two machines that had been off deleted their sound copies on return, and left all three on the third](bug-store-returning-machines-delete-their-copies.md) | Fixed |
@@ -327,6 +329,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A worker that was killed while it filled a mapped frame left it finished](bug-fix2-killed-worker-leaves-a-finished-frame.md) | Fixed |
 | [A pool that ended its idle workers left a finished frame unfinished](bug-fix2-pool-of-workers-spoils-a-finished-frame.md) | Fixed |
 | [A mount's short pause costs a sound mount a mapped write](bug-promise-short-pause-costs-another-mount-its-write.md) | Partly fixed |
+| [Two mounts' plain writes cost other programs their mapped writes](bug-check3-plain-writes-cost-a-bystander-its-mapped-write.md) | Partly fixed |
 | [In an outage, a killed program stayed half a second for each file that it had written](bug-promise-killed-writer-waits-for-each-file.md) | Fixed |
 | [Until an upgrade was finished, a load waited out a pause of the file's writer](bug-fix-load-waits-until-the-upgrade-is-finished.md) | Fixed |
 | [A short outage beside a copy from a mapping lost mapped writes to another file](bug-fix-outage-beside-a-copy-loses-mapped-writes.md) | Fixed |
@@ -340,6 +343,13 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
 | [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Fixed |
+| [A copy of a store's disk deleted the running store's index](bug-copy-of-a-disk-deletes-a-running-index.md) | Fixed |
+| [Mounts that moved large files in at once passed a quota](bug-mounts-move-large-files-past-a-quota.md) | Fixed |
+| [A recovery after a restore left a later shard's data on the stores for good](bug-recovery-after-a-restore-leaks-a-shard.md) | Fixed |
+| [A leader kept its log for a stuck follower, whatever room was left](bug-leader-fills-its-disk-for-a-stuck-follower.md) | Fixed |
+| [A user's 65th rollback, clone or diff on a mount failed](bug-the-65th-command-fails.md) | Fixed |
+| [A patch of coded data left three copies in the trash for a week](bug-patched-coded-file-stays-in-the-trash.md) | Fixed |
+| [After a recovery, an owner could roll back others' work that had been moved in](bug-recovery-forgets-that-a-tree-was-moved-in.md) | Fixed |
 | [The same old disks, started twice, served half a rollback](bug-old-disks-twice-serve-half-a-rollback.md) | Fixed |
 
 | Wrong answers | State |
@@ -473,6 +483,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A confirmed rollback took back a directory's time that was set after its preview](bug-promise-confirmed-rollback-takes-unseen-times.md) | Fixed |
 | [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Open |
 | [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Fixed |
+| [A slow link carries a mount's first read two or three times](bug-promise-slow-link-carries-a-read-twice.md) | Fixed |
+| [On a container's mount, a diff from a user namespace misjudges its user's groups](bug-container-diff-misjudges-unnamed-groups.md) | Open |
 | [Of two torn rollbacks, a recovery served the earlier](bug-fix2-recovery-serves-the-earlier-of-two-rollbacks.md) | Fixed |
 | [With the right disks back, a whole shot stays set aside](bug-fix2-right-disks-leave-shots-half-done.md) | Partly |
 | [With read leases, a container's mount could miss a new name at its top](bug-unseen-caller-misses-a-new-name-at-the-top.md) | Fixed |
@@ -518,7 +530,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Fixed |
 | [A paused reader delayed another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Fixed |
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
-| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | A limit |
+| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Partly |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Fixed |
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
@@ -550,6 +562,12 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Fixed |
+| [A launch stalled others' saves, and cost leaders their majority and clients their sessions](bug-launch-overruns-the-metas.md) | Fixed |
+| [Mounts that returned at once used up a meta's connections](bug-returning-mounts-use-up-connections.md) | Fixed |
+| [With TLS, honest mounts on one address waited half a minute for idle stores](bug-one-address-shares-62-megabytes.md) | Fixed |
+| [A read waited twice for a paused proxy](bug-silent-proxy-is-waited-for-twice.md) | Fixed |
+| [A credential could not be renewed once one of its subtrees was removed](bug-no-renewal-after-a-subtree-is-removed.md) | Fixed |
+| [A mirror took its own late close for a change at its destination](bug-mirror-takes-a-late-close-for-a-change.md) | Fixed |
 | [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Fixed, but for a limit |
 | [Among 10,000 sessions, a silent leader got every idle client fenced](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md) | Fixed |
 | [A mount's lookups waited for seconds while tasks started on its machine](bug-lookups-wait-for-the-table-of-mounts.md) | Fixed |
@@ -723,6 +741,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Fixed |
 | [With read leases, the top directory and root's descriptors were judged by an old mode](bug-leases-judge-by-an-old-mode.md) | Fixed |
 | [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Fixed |
+| [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Fixed |
+| [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Fixed |
+| [With read leases, the top directory and root's descriptors were judged by an old mode](bug-leases-judge-by-an-old-mode.md) | Fixed |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
 | [A moved shot's emptied pass is missed from its new parent](bug-user-moved-shot-hides-an-emptied-pass.md) | Fixed |
 | [A limited mount calls a shot safe whose past it cannot see](bug-user-limited-mount-gives-a-kinder-verdict.md) | Fixed |
