@@ -298,6 +298,7 @@ func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
 	check(t, errors.Join(os.RemoveAll(d.a+"/sq1/shot"), cluster.Pause(paused)))
 	bystander := exec.Command("mkdir", d.a+"/other")
 	bystander.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: 2078}}
+	bystander.ExtraFiles = []*os.File{shot} // As a background job has its shell's directory.
 	check(t, bystander.Start())
 	defer func() { check(t, errors.Join(cluster.Resume(paused), bystander.Wait())) }()
 	labtest.Eventually(t, time.Minute, func() error {
@@ -311,4 +312,17 @@ func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
 		err = errors.Join(unix.Setfsgid(2078), syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)))
 	})
 	check(t, err)
+}
+
+func TestADiffFailsThatDependsOnGroupsWhichNobodyCanName(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	labtest.NeedTool(t, "setpriv")
+	playInContainers(t, scenario{"diff", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, `diff() { setpriv --reuid 1001 --regid 1001 --groups 4000 "$@" `+labtest.Binary(t)+` snapshot diff . s 2>&1; }
+			mkdir -m 770 team; chgrp 4000 team; mkdir .snap/s; touch open
+			[[ $(diff unshare --map-current-user) == *open* ]]
+			touch team/new
+			[[ $(diff) == *team/new* && $(diff unshare --map-current-user) == *"cannot tell"* ]]`)
+	}})
 }
