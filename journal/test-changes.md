@@ -1259,6 +1259,9 @@ The rig of `torture` changed with the system, and in no limit, timing or seed:
 - Its operator accepts a recovery with `--expire-backups`, which is what accepting used to do unasked.
 - The names of two faults come from constants that the judge shares, and one loop of assertions became `wantChecked`.
 
+frame-history.sh called a sequence safe whose last frame alone had a second patch. It now demands "mixed", since a retake of that frame makes the same calls.
+A second reader (a model) checked that, and found the tests that replaced three reproducers of wrong verdicts slightly weaker. They have since got back the stamped take in new directories, and the 30 s and four frames of the render node's race.
+
 ## Checks that excused too much
 
 Each of these only adds a demand.

@@ -149,6 +149,8 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 	for ctx.Err() == nil {
 		began := time.Now()
 		report, err := c.lookUntil(ctx)
+		// The pause grows with the tree, so that waiting does not keep the servers busy.
+		pause := max(minPause, 3*time.Since(began))
 		if err == nil && report.Ready {
 			var snapshot client.Snapshot
 			snapshot, report, err = c.takeIfSafe()
@@ -168,9 +170,8 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 				reminded = time.Now()
 			}
 		}
-		// The pause grows with the tree, so that waiting does not keep the servers busy.
 		select {
-		case <-time.After(max(minPause, 3*time.Since(began))):
+		case <-time.After(pause):
 		case <-ctx.Done():
 		}
 	}

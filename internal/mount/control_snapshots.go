@@ -60,6 +60,9 @@ func (r controlled) SetHoldOf(uid uint32, name string, sequence uint64, held boo
 	}
 	change := r.client.ReleaseOwn
 	if held {
+		if err := r.checkNoDraftBefore(name); err != nil {
+			return err
+		}
 		change = r.client.Hold
 	}
 	_, err := change(client.OnlySnapshot(r.ctx, sequence), r.here(), name, uid)

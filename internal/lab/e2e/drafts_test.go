@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -17,8 +20,8 @@ func TestARenderNodeNamesOnlySnapshotsThatPassTheirCheck(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, TLS: true})
 	shot, node, file := cluster.MountPath(0)+"/shot", labtest.Dir(t), filepath.Join(t.TempDir(), "node.pem")
-	renderFrames(t, shot+"/beauty", 2)
-	succeeds(t, "snapshot", "range", shot, "1-2")
+	renderFrames(t, shot+"/beauty", 4)
+	succeeds(t, "snapshot", "range", shot, "1-4")
 	succeeds(t, "credential", "issue", "node", "--role", "render", "--out", file, "--dir", cluster.Dir)
 	background(t, "mount", node, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", file)
 	awaitText(t, "/proc/self/mounts", node)
@@ -26,7 +29,7 @@ func TestARenderNodeNamesOnlySnapshotsThatPassTheirCheck(t *testing.T) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for from, to := shot+"/beauty.2.png", shot+"-aside"; t.Context().Err() == nil; from, to = to, from {
+		for from, to := shot+"/beauty.4.png", shot+"-aside"; t.Context().Err() == nil; from, to = to, from {
 			if err := os.Rename(from, to); err != nil {
 				t.Error(err)
 				return
@@ -34,9 +37,9 @@ func TestARenderNodeNamesOnlySnapshotsThatPassTheirCheck(t *testing.T) {
 		}
 	}()
 	t.Cleanup(func() { <-stopped })
-	for n, began := 0, time.Now(); time.Since(began) < 10*time.Second; n++ {
+	for n, began := 0, time.Now(); time.Since(began) < 30*time.Second; n++ {
 		name := fmt.Sprint("take", n)
-		labtest.Shell(t, node+"/shot", fmt.Sprintf(`if %[1]s snapshot create . %[2]s --when-complete --mixed --timeout 2s
+		labtest.Shell(t, node+"/shot", fmt.Sprintf(`if %[1]s snapshot create . %[2]s --when-complete --mixed --timeout 5s
 			then %[1]s snapshot frames . %[2]s --mixed; else [[ ! -d .snap/%[2]s ]]; fi`, labtest.Binary(t), name))
 	}
 }
@@ -56,6 +59,9 @@ func TestAMirrorWaitsForASnapshotThatIsBeingChecked(t *testing.T) {
 	check(t, err)
 	defer dropped.Close()
 	labtest.Shell(t, other+"/shot", "rm beauty.2.png; mkdir .snap/later; [[ $(ls -A .snap) == later ]]")
+	if err := control.HoldFor(1234, shot, client.Snapshot{Name: "later"}); !errors.Is(err, syscall.EBUSY) {
+		t.Errorf("the first step of a mirror that knows no drafts gives %v", err)
+	}
 
 	background(t, "mirror", other+"/shot", other+"/copy", "--every", "100ms")
 	time.Sleep(time.Second) // A mirror that waits for nothing has now sent the later one.

@@ -168,6 +168,12 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 		return false, errNoSnapshots
 	}
 	m.Progress.noteListing(listed, base.Source, pending)
+	if len(pending) > 0 {
+		if early, err := m.mayOvertake(pending[0], base.Source, history.Source); err != nil || early {
+			time.Sleep(draftPause)
+			return false, err
+		}
+	}
 	if err := m.tidy(history, base, pending); err != nil {
 		return false, err
 	}
@@ -175,10 +181,6 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 		return false, m.resend(ctx, history.Destination, base)
 	} else if len(pending) == 0 {
 		return true, nil
-	}
-	if early, err := m.mayOvertake(pending[0], base.Source, history.Source); err != nil || early {
-		time.Sleep(draftPause)
-		return false, err
 	}
 	if err := m.transfer(ctx, pending[0], freeName(pending[0], history.Destination.Own())); err != nil {
 		return false, fmt.Errorf("snapshot %q: %w", pending[0].Name, err)

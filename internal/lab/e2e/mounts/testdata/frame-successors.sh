@@ -40,6 +40,11 @@ mv each/0002 0002.old
 anew 2
 judged each mixed
 rm -r each copy 0002.old
+anew 1 2
+realmfs snapshot create each first --when-complete --timeout 1m
+anew 1
+for frame in each/*/left/beauty.png; do printf '\x89PNG' 1<>"$frame"; done
+judged each mixed
 
 # Frames that come from directories of other shards, and replace the old ones or follow their removal.
 mkdir scratch{1..12}
