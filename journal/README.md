@@ -531,7 +531,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Fixed |
 | [A paused reader delayed another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Fixed |
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
-| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Partly |
+| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Fixed |
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |

@@ -1,6 +1,6 @@
 # In a container, a killed caller stays until the servers are back
 
-**State** Partly fixed: not beside a waiting call of a living program with the same ids.
+**State** Open with `--host-proc`, and a limit without it.
 
 **Kind** Hang, for as long as an outage lasts. No answer is wrong.
 
@@ -24,7 +24,7 @@ signal follows. So whatever frees the first is also given to the second, for who
 
 **Attack** A second reader found no way round either. `FUSE_NOTIFY_RESEND` makes a request unread again, but a caller that has been killed by then is already in the wait that nothing but an answer ends. That too is reasoned, and was not run.
 
-**With `--host-proc`** that argument does not hold. A request that the kernel has interrupted, or a FLUSH, ends once all the threads that could have sent it are dying.
-`TestAKilledUnseenCallerEndsDuringAnOutage` failed before, and also sends a harmless signal. `TestAKilledUnseenCallerEndsBesideAnotherOfItsUser` is marked, and shows what is left.
+**With `--host-proc`** that argument does not hold. `TestAKilledUnseenCallerEndsDuringAnOutage` is marked.
 
-**Cost** While such requests wait, the mount reads the host's procfs twice a second for each, on one processor at most.
+**A failed attempt** (0c9d2e17) ended an interrupted request, or a FLUSH, once all waiting threads with its ids were dying. Its tester (a model) gave a living program EINTR: `access` sends the real ids, and overlayfs its mounter's,
+so the true caller was no suspect. A killed writer also still stayed 0.6 s for each file. It was undone. The next attempt should suspect every thread that waits in FUSE with a signal pending, whatever its ids.

@@ -1280,3 +1280,11 @@ Each of these only adds a demand.
 | Nothing checked that `--disk-cache` flips a bit. | A run that flips none is broken. |
 | No test guarded the refusal of a former occupant's batches. | `TestR15ABatchOfAFormerTenureIsRefused`, which fails without it. |
 | The witness of `TestLeases` reads through the code that it checks. | Each of its listings and reads must ask a shard. |
+
+A second reader (a model) agreed with this section and the one before. The witness's check is weak for files, whose lookups alone satisfy it.
+It also read "A stricter judge", and found one rule looser: a followed roamer's `OpenLog` or `Append` may now wait beside a paused mount. No roamer of the load makes those calls.
+
+## Slow simulations run side by side
+
+On 13 crowded cores, package `sim` once ran into the 15 minutes that each package has, since most of its tests run in turn. Four of the slowest now run beside the others.
+They have a simulated clock, so their limits, timing and seeds are the same.

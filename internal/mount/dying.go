@@ -18,37 +18,17 @@ import (
 // programs expect no EINTR from a file system. So a request that has waited for a while
 // looks in procfs whether its caller is dying. That ends a wait whose answer nobody will
 // see, and changes no answer to a living caller.
-// A hidden caller counts as alive, unless the host's procfs shows that all who could be it are dying.
+// A caller that procfs does not show may be alive, so its request waits for the servers.
 
 // killPoll is how often a request that waits looks whether its caller is dying.
 const killPoll = 500 * time.Millisecond
 
 // awaitDeath returns once the caller is dying or the context has ended.
-func awaitDeath(ctx context.Context, isDying func() bool) {
-	for !isDying() && wire.Sleep(ctx, killPoll) == nil {
+// A read-ahead does not keep its caller from ending. If it fails, whoever needs its pages asks again.
+func awaitDeath(ctx context.Context, thread uint32, mayReadAhead bool) {
+	hasGone := func() bool { return mayReadAhead && caller.IsVisible(thread) && !caller.Exists(thread) }
+	for !caller.IsDying(thread) && !hasGone() && wire.Sleep(ctx, killPoll) == nil {
 	}
-}
-
-// isDying is also true for a read-ahead whose caller has ended. If that fails, whoever needs its pages asks again.
-func (c *requestContext) isDying() bool {
-	if caller.IsVisible(c.thread) {
-		return caller.IsDying(c.thread) || c.fills && !caller.Exists(c.thread)
-	}
-	// The kernel's own requests have no thread either. But it interrupts none, and none is a FLUSH.
-	select {
-	case <-c.interrupt:
-	default:
-		if !c.flushes {
-			return false
-		}
-	}
-	c.fs.deathSearch.Lock()
-	defer c.fs.deathSearch.Unlock()
-	if c.Err() != nil {
-		return false
-	}
-	dying, _ := c.fs.host.Ask(caller.Hidden{UID: c.owner.Uid, GID: c.owner.Gid, Locks: true}, briefly, caller.Thread.IsDying)
-	return dying
 }
 
 // dyingThreads remembers some that were found dying, since an exit sends a FLUSH for one file after another.

@@ -48,7 +48,7 @@ func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status 
 		waiting, cancel := context.WithCancel(l.contextOf(in))
 		defer cancel()
 		go func() {
-			awaitDeath(waiting, func() bool { return caller.IsDying(in.Pid) })
+			awaitDeath(waiting, in.Pid, false)
 			cancel()
 		}()
 		select {

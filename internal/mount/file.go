@@ -56,7 +56,6 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	r.life.flushes = true
 	file := f.files.get(in.Fh)
 	// This only saves time: a thread that is in close(2) is in no write(). The kernel
 	// gives 0 for all callers outside the mount's pid namespace.

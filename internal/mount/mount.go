@@ -120,10 +120,9 @@ type fileSystem struct {
 
 	secondTruncations secondWalks // Those of secondWalks that may be in a truncate(2).
 
-	dying       dyingThreads
-	deathSearch sync.Mutex // Held while the whole of procfs is read for a dying caller.
-	remounts    remounts
-	receivers   receivers
+	dying     dyingThreads
+	remounts  remounts
+	receivers receivers
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts

@@ -31,8 +31,8 @@ type request struct {
 	walker        *walker        // Set if the request has taken its thread's (walks.go).
 }
 
-func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) request {
-	ctx := &requestContext{fs: f, inner: f.contextOf(header), thread: header.Pid, owner: header.Owner, interrupt: interrupt}
+func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
+	ctx := &requestContext{fs: f, inner: f.contextOf(header), thread: header.Pid}
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
@@ -72,11 +72,8 @@ func (r *request) end() {
 type requestContext struct {
 	fs          *fileSystem
 	thread      uint32
-	owner       fuse.Owner
-	interrupt   <-chan struct{}
 	mayLockDirs bool // The kernel may keep directories locked until the answer.
 	fills       bool // It reads pages. That is set before any wait.
-	flushes     bool // Likewise.
 
 	mu     sync.Mutex      // It guards the rest, since a request may start goroutines.
 	inner  context.Context // It can be cancelled by itself once watch is set.
@@ -97,7 +94,7 @@ func (c *requestContext) Done() <-chan struct{} {
 				c.fs.stalls.Add(1)
 				defer c.fs.stalls.Add(-1)
 			}
-			if awaitDeath(ctx, c.isDying); ctx.Err() == nil {
+			if awaitDeath(ctx, c.thread, c.fills); ctx.Err() == nil {
 				c.fs.dying.note(c.thread)
 			}
 			cancel()

@@ -154,6 +154,7 @@ func tearAtRandom(t *testing.T, seed uint64) {
 }
 
 func TestATornRollbackIsServedWithEveryNameAndEveryKeptSave(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 6, 8, 10, 98, 460} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { tearAtRandom(t, seed) })
 	}

@@ -108,15 +108,10 @@ func (s stat) value(number int) (parsed uint64) {
 }
 
 // IsDying reports whether a fatal signal is pending for a thread, or has begun to end it.
-func IsDying(thread uint32) bool { return statOf(thread).isDying() }
-
-// IsDying is the same for any thread that a procfs shows.
-func (t Thread) IsDying() bool { return parseStat(t.read("stat")).isDying() }
-
-func (s stat) isDying() bool {
+func IsDying(thread uint32) bool {
 	const flags, pending, exitCode = 9, 31, 52
 	const exiting, signalBits = 0x4, 0x7f
-	value := s.value
+	value := statOf(thread).value
 	// The kernel marks every thread with SIGKILL when any fatal signal comes.
 	return value(pending)&(1<<(unix.SIGKILL-1)) != 0 || value(flags)&exiting != 0 && value(exitCode)&signalBits != 0
 }
