@@ -23,3 +23,4 @@ Nor can a later check of the names tell an old name from a rename after the open
 **Test** `TestAClientWhoseClocksHaveStoppedChangesNothingThatItFoundByAnOldName`, which has lost its mark, `TestOnlyAReadGoesByAReadLease` and `TestNoCallOfA32BitProgramIsTakenForALook`. The tester's script is right in all its nine cases.
 
 **Cost** With leases, an open takes the round trips that it takes without: 2.3 ms in place of 0.8 with its close, through three directories on a busy machine.
+Unpinned tasks with leases have not been timed again.

@@ -10,6 +10,6 @@
 
 **What failed** Sending every call back: `mkdir` then failed.
 
-**Second fix** A traced call that could not be sent back gets no stand-in, and so waits before its lookup. A caller that cannot be traced still waits in its lookup, but a mount that cannot see its callers frees no killed one anyway.
+**Second fix** A traced call that could not be sent back gets no stand-in, and so waits before its lookup. By reading, a caller that cannot be traced still waits in its lookup. No test shows that.
 
 **Test** `TestEachCallerOfAnEarlyMountCanBeKilled`, behind `stat`, `mkdir` and `readlink`.
