@@ -15,3 +15,5 @@
 **Test** `TestCrossedPlainWritesCostNoBystanderItsMappedWrite` fails without the fix. Both of the tester's reproducers say "right". `TestUnseenWritesThatStallCostNoBystanderItsMappedWrite` is expected to fail.
 
 **Cost** A true ring of unseen copies takes 1.5 s longer.
+
+**Attack** An independent tester of the fix (a model) lost the same writes on plain mounts, in an outage of the stores. One slow look in procfs made the mount guess. It now waits for the look.

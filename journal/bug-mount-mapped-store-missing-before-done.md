@@ -56,6 +56,7 @@ since the kernel writes the pages back before it unlocks the file (`internal/mou
 
 A call that cannot be traced is not sent back. Its lookup of the file waits for the write-backs instead, and so does that of any other such call, even a `stat` (`TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile`).
 A lookup does not wait for a silent mount's lease, nor on a mount that cannot reach itself.
+Nor does it wait for room: an independent tester (a model) found that `ls -l` then hung on a full cluster (`TestAnUnseenStatWaitsForNoRoom`).
 
 `TestATruncationThatKeepsTheSizeFollowsMappedWritesToItsOwnFile` is marked: only the new mtime comes early. The case of kernels before 6.16 has no test, since it needs such a kernel.
 

@@ -12,9 +12,8 @@
 
 **What is left** A mount that has neither still guesses. The last page and the permissions could use a caller's descriptor too.
 
-**Why the guess has no fix but refusing** One program writes 1 MiB and sleeps. Another writes 2 MiB, and stalls after the first. The mount gets the same request from both, and then none, and it has no way to the inode's lock or to the thread.
-Now another file is saved. Committing the piece first cuts the second program's write (S5). Leaving it out lets the save overtake the first one's (P2). Waiting may have no end, since the first may be waiting for that save.
-So it would have to refuse every write that may have a second piece, which is all from 256 bytes on.
+**What is left to try** `FUSE_NOTIFY_INVAL_ENTRY` with the file as its parent waits for the inode's lock, and so could serve as a marker. A second reader (a model) showed that on a mock,
+against an argument that such a mount has no way to that lock. Refusing the writes that may have a second piece would refuse all from 256 bytes on.
 
 **Test** `TestAMountThatCannotReachItselfCutsNoWrite` and `TestAMountThatCannotReachItselfCutsNoUnseenWrite`. `TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs` is expected to fail.
 

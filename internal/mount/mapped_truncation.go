@@ -32,7 +32,7 @@ func (r *request) precedeUnseenTruncation(file client.Node) error {
 	if n == nil || !n.mapped.MayHaveWrites() || r.systemCall() != caller.Unknown {
 		return nil
 	}
-	return r.awaitMappedWritesFor(mapped.Change{Only: &n.mapped, SkipsOtherWriters: true})
+	return r.awaitMappedWritesFor(mapped.Change{Only: &n.mapped, SkipsOtherWriters: true, GivesUp: r.client.LacksRoom})
 }
 
 // noteIfTruncating accompanies ESTALE. The kernel repeats a truncation only once, but that of another call must not count.

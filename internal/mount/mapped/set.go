@@ -56,6 +56,8 @@ type Change struct {
 	SyncRest func()
 	// Only, if set, leaves out all other files.
 	Only *File
+	// GivesUp, if set, is asked now and then whether to wait no longer.
+	GivesUp func() bool
 	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
 	SkipsOtherWriters bool
 	// FailsAtOtherWriter ends the wait with ErrOtherWriter at such a file.
@@ -221,5 +223,6 @@ func (w *wait) pause(ctx context.Context) error {
 // givesUp avoids deadlock: a change that blocks a file waits neither for that one, nor for one that an earlier waiting change blocks.
 func (w *wait) givesUp(ctx context.Context, m *member) bool {
 	blocker := m.file.blocker.Load()
-	return blocker != 0 && blocker <= w.ticket || !m.file.IsMappable() || w.SkipsOtherWriters && m.inode.AwaitsOtherWriter(ctx)
+	return blocker != 0 && blocker <= w.ticket || !m.file.IsMappable() ||
+		w.GivesUp != nil && w.GivesUp() || w.SkipsOtherWriters && m.inode.AwaitsOtherWriter(ctx)
 }

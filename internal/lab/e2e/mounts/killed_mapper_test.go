@@ -62,3 +62,17 @@ func testKilledMapper(t *testing.T, paused local.Kind, size int, limit time.Dura
 		t.Errorf("%d of %d stores were saved", saved, size/4096)
 	}
 }
+
+func TestAnUnseenStatWaitsForNoRoom(t *testing.T) {
+	needRoot(t)
+	needHostProc(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, StoreCapacity: 16 << 20})
+	path := mountInPidNamespace(t, cluster) + "/cache"
+	mapper := startLargeMapper(t, path, 20<<20)
+	defer func() {
+		fenceAll(t, cluster) // Nothing else ends its write-backs.
+		check(t, mapper.Process.Kill())
+		_ = mapper.Wait() // It was killed.
+	}()
+	within(t, time.Minute, "a stat", func() error { _, err := os.Stat(path); return err })
+}

@@ -113,16 +113,21 @@ func storeToAPageThatWasOnlyRead(t *testing.T) (_ []byte, onOtherMount string) {
 // A mapped write that waits for the lease in its fault, and not in its write-back, holds up no other change.
 func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	store := func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }
+	lock := func(t *testing.T, file *os.File, memory []byte) {
+		check(t, unix.Mprotect(memory, unix.PROT_READ))
+		wantLoad(t, memory, 0, '.')
+		check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
+		check(t, byFlock(unix.LOCK_EX)(open(t, file.Name()+".lock", os.O_CREATE|os.O_RDWR)))
+	}
 	for name, c := range map[string]struct {
 		early, late func(*testing.T, *os.File, []byte)
+		begin       func(*testing.T, []byte, byte) <-chan error
 	}{
-		"by an earlier mapped write": {early: func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }},
-		"by a lock": {late: func(t *testing.T, file *os.File, memory []byte) {
-			check(t, unix.Mprotect(memory, unix.PROT_READ))
-			wantLoad(t, memory, 0, '.')
-			check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
-			check(t, byFlock(unix.LOCK_EX)(open(t, file.Name()+".lock", os.O_CREATE|os.O_RDWR)))
-		}},
+		"by an earlier mapped write": {early: store, begin: beginStore},
+		"by that alone":              {early: store, begin: beginLateStore},
+		"by a lock":                  {late: lock, begin: beginStore},
+		"by a lock alone":            {late: lock, begin: beginLateStore},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mine, theirs := cluster.MountPath(0)+"/"+name, cluster.MountPath(1)+"/"+name
@@ -139,7 +144,7 @@ func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 			if c.late != nil {
 				c.late(t, file, memory)
 			}
-			stored := beginStore(t, memory, 'c')
+			stored := c.begin(t, memory, 'c')
 			select {
 			case <-stored:
 				t.Fatal("a mapped write has been accepted without the lease")
@@ -363,7 +368,15 @@ func needDirectReads(t *testing.T) {
 // Each mount's write keeps the lease that a page fault on the other awaits, but neither write needs that page.
 func TestCrossedPlainWritesCostNoBystanderItsMappedWrite(t *testing.T) {
 	needProcfs(t)
-	playAll(t, scenario{"stalled", func(t *testing.T, d dirs) { testCrossedPlainWrites(t, d, time.Second) }})
+	playAll(t, scenario{"stalled", func(t *testing.T, d dirs) { testCrossedPlainWrites(t, d, time.Second) }},
+		scenario{"for long, with many mappings", func(t *testing.T, d dirs) {
+			for range 10000 {
+				memory, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_ANONYMOUS)
+				check(t, err)
+				defer unix.Munmap(memory)
+			}
+			testCrossedPlainWrites(t, d, 2500*time.Millisecond)
+		}})
 }
 
 func testCrossedPlainWrites(t *testing.T, d dirs, stall time.Duration) {
@@ -411,4 +424,25 @@ func TestAPrefetchThatWaitsForAnUnreachableWriterHoldsUpNoOtherFile(t *testing.T
 		}
 		return errors.Join(err, unix.Msync(other, unix.MS_SYNC))
 	})
+}
+
+// beginLoad is beginStore's counterpart.
+func beginLoad(t *testing.T, memory []byte) <-chan error {
+	sink, loaded := open(t, t.TempDir()+"/sink", os.O_CREATE|os.O_WRONLY), make(chan error, 1)
+	go func() {
+		_, err := sink.Write(memory[:1])
+		loaded <- err
+	}()
+	return loaded
+}
+
+// beginLateStore is beginStore for a mapping that is writable only once its page has come in.
+func beginLateStore(t *testing.T, memory []byte, value byte) <-chan error {
+	check(t, unix.Mprotect(memory, unix.PROT_READ))
+	loaded, stored := beginLoad(t, memory), make(chan error, 1)
+	go func() {
+		err := errors.Join(<-loaded, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
+		stored <- errors.Join(err, <-beginStore(t, memory, value))
+	}()
+	return stored
 }

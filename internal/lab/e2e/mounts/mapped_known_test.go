@@ -132,16 +132,6 @@ func TestALoadThroughAWritableMappingWaitsForNoUnreachableWriter(t *testing.T) {
 	})
 }
 
-// beginLoad is beginStore's counterpart.
-func beginLoad(t *testing.T, memory []byte) <-chan error {
-	sink, loaded := open(t, t.TempDir()+"/sink", os.O_CREATE|os.O_WRONLY), make(chan error, 1)
-	go func() {
-		_, err := sink.Write(memory[:1])
-		loaded <- err
-	}()
-	return loaded
-}
-
 func TestAWriteToAMappingThatIsMadeWritableMeanwhileDelaysNoChange(t *testing.T) {
 	known.Bug(t, "change-waits-for-a-mapped-files-writer", func(t *testing.T) {
 		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
