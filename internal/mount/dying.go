@@ -18,17 +18,37 @@ import (
 // programs expect no EINTR from a file system. So a request that has waited for a while
 // looks in procfs whether its caller is dying. That ends a wait whose answer nobody will
 // see, and changes no answer to a living caller.
-// A caller that procfs does not show may be alive, so its request waits for the servers.
+// A hidden caller counts as alive, unless the host's procfs shows that all who could be it are dying.
 
 // killPoll is how often a request that waits looks whether its caller is dying.
 const killPoll = 500 * time.Millisecond
 
 // awaitDeath returns once the caller is dying or the context has ended.
-// A read-ahead does not keep its caller from ending. If it fails, whoever needs its pages asks again.
-func awaitDeath(ctx context.Context, thread uint32, mayReadAhead bool) {
-	hasGone := func() bool { return mayReadAhead && caller.IsVisible(thread) && !caller.Exists(thread) }
-	for !caller.IsDying(thread) && !hasGone() && wire.Sleep(ctx, killPoll) == nil {
+func awaitDeath(ctx context.Context, isDying func() bool) {
+	for !isDying() && wire.Sleep(ctx, killPoll) == nil {
 	}
+}
+
+// isDying is also true for a read-ahead whose caller has ended. If that fails, whoever needs its pages asks again.
+func (c *requestContext) isDying() bool {
+	if caller.IsVisible(c.thread) {
+		return caller.IsDying(c.thread) || c.fills && !caller.Exists(c.thread)
+	}
+	// The kernel's own requests have no thread either. But it interrupts none, and none is a FLUSH.
+	select {
+	case <-c.interrupt:
+	default:
+		if !c.flushes {
+			return false
+		}
+	}
+	c.fs.deathSearch.Lock()
+	defer c.fs.deathSearch.Unlock()
+	if c.Err() != nil {
+		return false
+	}
+	dying, _ := c.fs.host.Ask(caller.Hidden{UID: c.owner.Uid, GID: c.owner.Gid, Locks: true}, briefly, caller.Thread.IsDying)
+	return dying
 }
 
 // dyingThreads remembers some that were found dying, since an exit sends a FLUSH for one file after another.
@@ -63,6 +83,10 @@ func (a *audience) enlistLocked(process uint32) {
 
 // noteDeath leaves a file unfinished if a FLUSH comes from the death of one of the handle's crew.
 func (r *request) noteDeath(in *fuse.FlushIn) {
+	if in.Pid == 0 {
+		r.noteHiddenDeath(in)
+		return
+	}
 	a := r.audienceOf(in.Fh)
 	a.mu.Lock()
 	author, thread, crew := a.author, a.thread, slices.Clone(a.crew)
@@ -77,6 +101,23 @@ func (r *request) noteDeath(in *fuse.FlushIn) {
 		r.client.Returned(uint64(thread))
 	}
 	r.abandon(r.ctx, in.Fh)
+}
+
+// noteHiddenDeath searches the host's procfs. That takes time, so it is only for the files whose format would not show a cut.
+func (r *request) noteHiddenDeath(in *fuse.FlushIn) {
+	a, file := r.audienceOf(in.Fh), r.files.get(in.Fh)
+	a.mu.Lock()
+	author := a.hiddenAuthor
+	a.mu.Unlock()
+	if author != 0 && author != in.LockOwner || !file.MayHaveWritten() || !frames.NeedsTrust(file.NewestName()) {
+		return
+	}
+	if r.kernel.Relieve(); !r.host.HasDying() {
+		return
+	}
+	if dies, known := r.ask(patiently, caller.Thread.DiesOfSignal); dies || !known {
+		r.abandon(r.ctx, in.Fh)
+	}
 }
 
 // abandon spares logs and the like, since a copy that cannot carry the mark counts as incomplete.

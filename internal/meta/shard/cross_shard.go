@@ -27,6 +27,10 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if slices.ContainsFunc(request.Steps, func(step *pb.Step) bool { return len(step.GetReceiving()) > wire.MaxReceiving }) {
 		return nil, errManyReservations
 	}
+	dates := l.isAtLevelThree()
+	for _, step := range request.Steps {
+		step.DatesPredecessors = dates
+	}
 	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
 	}
@@ -150,6 +154,9 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	var plan *namespace.Plan
 	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
 		plan, err = namespace.For(request.Steps[0], view)
+	}
+	if err == nil && l.isAtLevelThree() {
+		err = view.handOnHistories(plan, request.Steps[0])
 	}
 	if err == nil {
 		err = l.prepareAll(attempt, plan, decision, request, view.position)

@@ -1,5 +1,5 @@
 // Package caller looks up the thread behind a FUSE request, of which the kernel says little. It is the only part of the
-// mount that reads other processes' files in procfs. Of their memory it reads only the list of buffers of a readv or a writev.
+// mount that reads other processes' files in procfs. Of their memory it reads only the list of buffers of a readv or a writev, and how a path begins.
 //
 // A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it but what a Host shows.
 package caller
@@ -92,8 +92,9 @@ func InProcess(thread, process uint32) bool {
 // stat has the fields that follow a thread's name in proc_pid_stat(5). It is empty if the thread cannot be seen.
 type stat []string
 
-func statOf(thread uint32) stat {
-	text := read(thread, "stat")
+func statOf(thread uint32) stat { return parseStat(read(thread, "stat")) }
+
+func parseStat(text string) stat {
 	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
 }
 
@@ -107,21 +108,33 @@ func (s stat) value(number int) (parsed uint64) {
 }
 
 // IsDying reports whether a fatal signal is pending for a thread, or has begun to end it.
-func IsDying(thread uint32) bool {
+func IsDying(thread uint32) bool { return statOf(thread).isDying() }
+
+// IsDying is the same for any thread that a procfs shows.
+func (t Thread) IsDying() bool { return parseStat(t.read("stat")).isDying() }
+
+func (s stat) isDying() bool {
 	const flags, pending, exitCode = 9, 31, 52
 	const exiting, signalBits = 0x4, 0x7f
-	value := statOf(thread).value
+	value := s.value
 	// The kernel marks every thread with SIGKILL when any fatal signal comes.
 	return value(pending)&(1<<(unix.SIGKILL-1)) != 0 || value(flags)&exiting != 0 && value(exitCode)&signalBits != 0
 }
 
 // DiesOfSignal reports whether a signal is ending a thread's process, and the kernel is closing its files. Unlike
 // IsDying it is false for the threads of a process that exits, and it does not wait for one that is in an exec.
-func DiesOfSignal(thread uint32) bool {
-	const exitCode, signalBits = 52, 0x7f
-	status := read(thread, "status")
+func DiesOfSignal(thread uint32) bool { return IsVisible(thread) && Seen(thread).DiesOfSignal() }
+
+// DiesOfSignal is the function of that name, for any procfs.
+func (t Thread) DiesOfSignal() bool {
+	status := t.read("status")
 	// A thread gives up its memory before its files.
-	return status != "" && !strings.Contains(status, "\nVmSize:") && statOf(thread).value(exitCode)&signalBits != 0
+	return status != "" && !strings.Contains(status, "\nVmSize:") && t.isEndedBySignal()
+}
+
+func (t Thread) isEndedBySignal() bool {
+	const exitCode, signalBits = 52, 0x7f
+	return parseStat(t.read("stat")).value(exitCode)&signalBits != 0
 }
 
 var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}
