@@ -808,6 +808,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
 | [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |
 | [A write can uncover false zeros in a last page that takes over a second to drop](bug-slow-drop-uncovers-false-zeros.md) | Open |
+| [Crossed copies on mounts in containers put parts of writes into snapshots](bug-fix3-ring-of-copies-puts-half-a-write-in-a-snapshot.md) | Open |
 | [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md) | Fixed |
 | [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Fixed |
 | [The writers of one file waited twice as long for ENOSPC](bug-shared-file-stretches-the-wait-for-room.md) | Fixed |
