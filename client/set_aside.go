@@ -9,7 +9,7 @@ import (
 )
 
 // A recovery renames what a rollback or a clone has left half done, so that nobody takes it for whole. A Node or a File from before goes by no
-// name. So a client that has lived through a recovery reads there only once it has looked up the new name, and never through an older File.
+// name. So a client that has lived through a recovery reads there only once it has seen the new name, and never through an older File.
 
 // maxCleared bounds the directories that are remembered to be elsewhere.
 const maxCleared = 1 << 16
@@ -23,7 +23,7 @@ type asides struct {
 	cleared map[uint64]uint64 // The era in which a directory was below none.
 }
 
-// noteFound follows a lookup.
+// noteFound follows a lookup or a listing.
 func (c *Client) noteFound(name string, found Node) {
 	if a := &c.asides; realm.IsHalfDone([]byte(name), c.Era()) {
 		a.mu.Lock()

@@ -27,3 +27,5 @@ A file that was open before the recovery gets that even then, and a mount checks
 `TestAHolderOfWhatIsHalfDoneIsNotServed` has lost its mark, and the mount's test also holds a file and a listing. Such a client, and a remounted one after any recovery, climbs once from each directory that it uses.
 
 The test failed once [open directories followed renames](bug-fix-remote-rename-drops-directory-lock.md), since a lookup of the new name then took the old node along. They now follow no such name.
+
+**A failed run** Seed 2 of `TestRecoveries` showed that the first fix refused a client that had found the new name by a listing. That now counts as a lookup does.
