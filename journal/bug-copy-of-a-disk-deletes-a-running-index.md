@@ -13,3 +13,5 @@
 **Test** `TestACopyOfTheDiskLeavesTheIndexOfARunningStoreAlone` in `internal/store/engine`. Three of its four cases fail without the fix.
 
 **Cost** None. While the original is down, the copy still takes its index, which costs the original a rebuild.
+
+**Its tester** (a model) tried four kinds of copy, and found nothing.

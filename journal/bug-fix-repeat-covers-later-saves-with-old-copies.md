@@ -21,3 +21,4 @@ An inode that the rollback had only moved gets its path back like a copy. Random
 
 **Cost** The recovery reads all names again for each level at which the crews alternate. A twin that is a directory stays in `/lost+found.ERA`, with `replaced` in its name.
 A deletion in such a directory is still undone if the file's shard has lost it. An inode from a release that drew no tags cannot be matched, so its copy stays in `/lost+found.ERA`.
+Its tester (a model) saw that such a twin can keep a link to a live file, whose link count is one higher until the twin is removed.

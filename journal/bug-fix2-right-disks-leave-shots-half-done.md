@@ -16,9 +16,9 @@ And a reopened rollback could be repeated over a save that lay in the first reco
 A shot that was mended by hand, and not by a rollback, is still set aside again if the shard of its name goes back that far.
 
 **What is left** If no save can be seen in the target, a repeat may replace the sound copies too. With the right disks the names then lead to copies that are gone, the saves below those show up, and the next repeat is refused.
-The shot is then rightly called half done, but it was the first recovery that broke it. That was 2 of the first 150 random rollbacks, and none of 330 others. Refusing all such repeats would set aside many shots that are now made whole, and was not tried.
+The shot is then rightly called half done, but it was the first recovery that broke it. That was 2 of the first 150 random rollbacks, and none of 330 others. After two rollbacks, its tester saw the shot stay aside in 9 of 21 runs. Refusing all such repeats would set aside many shots that are now made whole, and was not tried.
 A whole shot is also set aside if somebody has renamed or removed a name across the crews, whose parts are now of different tries. The repeat cannot tell that from a name that the first recovery has cost.
 
-**Test** `TestATornRollbackIsServedWithEveryNameAndEveryKeptSave` in `internal/lab/sim` fails without the fix. `TestTheRightDisksMendARollbackThatWasRepeated` shows the rest, and is marked.
+**Test** `TestATornRollbackIsServedWithEveryNameAndEveryKeptSave` in `internal/lab/sim` fails without the fix, and `TestTheRightDisksGiveACloneItsNameBack` has the first reproducer's case. `TestTheRightDisksMendARollbackThatWasRepeated` shows the rest, and is marked.
 
 **Cost** Such a trace stays, like that of a whole restore.

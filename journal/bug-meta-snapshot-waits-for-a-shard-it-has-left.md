@@ -33,3 +33,5 @@ Diffs, deletions, holds, reservations and [recoveries](bug-fix2-recovered-shard-
 **What is left** That does nothing for a rollback, while a shard is slow or adds up its sizes, or if something enters meanwhile. The timeline then learns of the leaving about 2 s later, and 1 s more for each 8,000 directories. No shard leaves while a rollback or a clone is under way.
 To know at once, it would have to count each shard's inodes in each directory from the decisions, and count them anew after each restore and recovery. That was not tried.
 `TestASnapshotDoesWithoutAShardThatARollbackHasJustTakenOut` shows it, and is marked.
+
+**Its tester** (a model) checked 993 snapshots beside leaving shards after the second fix, and found nothing. No test forces a return just after the answer to that fix's question.

@@ -13,3 +13,5 @@
 **Test** `TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota` in `client`, which fails without the fix.
 
 **Cost** It needs level 3. Each such call takes two more round trips to every shard.
+
+**Its tester** (a model) ran 24 races of moves, which held, and found [one with a truncation](bug-fix3-large-move-beside-a-truncation-passes-a-quota.md) that does not.

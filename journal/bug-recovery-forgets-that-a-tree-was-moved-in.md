@@ -13,3 +13,5 @@
 **Test** `lost_moves_test.go` in `internal/lab/sim`. Both tests fail without the fix.
 
 **Cost** After such a recovery, an owner's rollback to an earlier snapshot does only what she could do by hand in the subdirectories. Root can do the rest.
+
+**Its tester** (a model) tried four such rollbacks, and found nothing.

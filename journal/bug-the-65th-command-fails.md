@@ -13,3 +13,5 @@
 **Test** `TestACommandWaitsForAFreeFolder` in `internal/mount/control`. All 300 then succeeded on a real mount.
 
 **Cost** None.
+
+**Its tester** (a model) ran 520 parallel commands, and found nothing.
