@@ -267,17 +267,21 @@ func TestAMendedShotKeepsItsNameThroughTheLossOfAThirdCrew(t *testing.T) {
 }
 
 func TestTheRightDisksGiveACloneItsNameBack(t *testing.T) {
-	onEitherCrew(t, func(_ *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+	onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
 		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
 		must(err)
 		old := c.backUp(crew)
-		must(shot.render.Clone(ctx, client.Place{Dir: shot.dir}, shot.good, client.Place{Dir: client.Root, Name: "delivery"}, client.RestoreOptions{}))
+		must(shot.render.Clone(ctx, client.Place{Dir: shot.dir}, shot.good, client.Place{Dir: shot.dir, Name: "delivery"}, client.RestoreOptions{}))
 		right := c.backUp(crew)
 		old.startAll()
-		expectSetAside(ctx, c, must, "/delivery")
+		_, err = c.awaitRecovery(ctx)
+		must(err)
+		if _, err := c.Connect("viewer").FS().Stat(ctx, "/shot/delivery"); !errors.Is(err, syscall.ENOENT) {
+			t.Errorf("half a clone gives %v", err)
+		}
 		right.startAll()
 		_, err = c.awaitRecovery(ctx)
 		fs := c.Connect("reviewer").FS()
-		must(errors.Join(err, holds(ctx, fs, "/delivery/frame", "good"), holds(ctx, fs, "/delivery/take/frame", "good")))
+		must(errors.Join(err, holds(ctx, fs, "/shot/delivery/frame", "good"), holds(ctx, fs, "/shot/delivery/take/frame", "good")))
 	})
 }
