@@ -15,7 +15,7 @@
 They may take 512 MiB of memory, and the session's share of a quarter of the free space. The next commit ends that. On a crowded machine, the exit then took 2 s with 96 MiB and 3 s with 300 MiB.
 The first version asked `Sending`, which stays true while writes queue for silent stores. One of three runs failed by that.
 
-**What is left** Those times are over S19's second. The whole wait remains beyond the bound, and on a full cluster, where writes that were logged without room could keep each other from being committed.
+**What is left** Those times are over S19's second. The whole wait remains beyond the bound, on a mount that has not yet heard how much space is free, and on a full cluster, where writes that were logged without room could keep each other from being committed.
 With 65,535 background requests the read went on, and the exit still waited. That was taken out, since the mount would then copy all dirty pages at every `msync`, with no bound of its own.
 
 **Test** `TestAKilledMapperEndsDuringAnOutageAndLosesNothing` and `TestWriteBacksOverdrawTheBacklogOnlyInAnOutageAndWithinABound`.

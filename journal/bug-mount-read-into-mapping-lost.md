@@ -71,3 +71,5 @@ on a busy machine with 3,200 threads (three runs of 50). One SQLite database wou
 The kernel sends the same truncation and the same write-back, and drops the page whatever the answers are. In the second run the bytes arrive afterwards, in a page that the file no longer has, and no request follows.
 The mount has had the same requests in both, and does not know for how long to hold an answer. So it can save the second run only by failing every truncation of a file with mapped writes.
 That covers a source on another file system, an asynchronous read, and a caller that no procfs shows. It does not cover a container that has the host's procfs, where only the cost above stands in the way.
+
+**Second reader** A model accepts that only for a source on another file system, beside a truncation. The other cases are not proved.

@@ -15,7 +15,8 @@ The first version lowered the size without the inode's lock, and its test failed
 A piece at the former end of a gap is judged by the host's procfs too. Refusing it without that was tried, and fails programs that fill adjoining ranges.
 
 **What is left** A call that no procfs shows, and a lookup that lowers the size just after the call has taken its offset.
-The first has no fix: the append and a `pwrite` at that offset send the same request, so the mount must misplace the one or [fail the other](bug-fix2-rotated-log-fails-a-plain-write.md).
+In the first, the append and a `pwrite` at that offset send the same request, so the mount must misplace the one or [fail the other](bug-fix2-rotated-log-fails-a-plain-write.md).
+A second reader (a model) did not accept that as a proof. It does not weigh giving reachable mounts the new size before the truncation returns.
 
 **Test** `TestAnUnseenAppendFollowsAnotherMountsTruncation` and `TestAnUnseenAppendFollowsAnotherMountsGap`. `TestAnUnseenAppendFollowsAGapWithoutTheHostsProcfs` is expected to fail.
 

@@ -29,4 +29,6 @@ Sending the recalled file first does not help if they are that file's, and other
 
 Only confirming each `write` before it returns escapes this, since nothing would then be accepted and unsent. That is `O_SYNC`. A smaller log only lowers the speed at which the bug begins.
 
+**Second reader** A model did not accept that as a proof that no fix exists: the fence is a choice among those four.
+
 **Test** `TestAClientOnAVerySlowLinkLosesNoWriteToARecall` in `client`, marked as expected to fail.

@@ -1288,3 +1288,14 @@ It also read "A stricter judge", and found one rule looser: a followed roamer's 
 
 On 13 crowded cores, package `sim` once ran into the 15 minutes that each package has, since most of its tests run in turn. Four of the slowest now run beside the others.
 They have a simulated clock, so their limits, timing and seeds are the same.
+
+## Pages without the lease
+
+[A writable mapping now waits for a silent holder](bug-promise-short-pause-costs-another-mount-its-write.md), so the tests that need a page without the lease load it read-only and call `mprotect`. A second reader (a model) checked them.
+
+| Test | Verdict |
+|---|---|
+| `TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged`, `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot`, `TestAWriteThatHasBegunWaitsForNoLaterMappedWrite`, `TestAChangeWaitsForAMappedFilesOtherWriterAndASnapshotDoesNot` | As strict. |
+| `TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter` | Not as strict: it passed with `mayOnlyReadLocked` always true. Two more cases now keep the mapping read-only during the fault, as that reader proposed, and fail with that change. |
+| `fixed/fix-load-waits-until-the-upgrade-is-finished` | Narrower, since its mapping is now read-only. The old demand is [an open bug](bug-load-waits-for-an-unreachable-writer.md). |
+| `TestAMapperCanBeKilledDuringAnOutage` | An added `statfs` hid a mount that does not know the free space. It has been taken out again. |

@@ -38,13 +38,15 @@ func startLargeMapper(t *testing.T, path string, size int64) *exec.Cmd {
 
 func TestAKilledMapperEndsDuringAnOutageAndLosesNothing(t *testing.T) {
 	for name, kind := range map[string]local.Kind{"stores": local.Store, "metas": local.Meta} {
-		t.Run(name, func(t *testing.T) { testKilledMapper(t, kind, 96<<20, 20*time.Second) })
+		t.Run(name, func(t *testing.T) {
+			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+			check(t, unix.Statfs(cluster.MountPath(0), new(unix.Statfs_t))) // A mount that does not know the free space still waits.
+			testKilledMapper(t, cluster, kind, 96<<20, 20*time.Second)
+		})
 	}
 }
 
-func testKilledMapper(t *testing.T, paused local.Kind, size int, limit time.Duration) {
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-	check(t, unix.Statfs(cluster.MountPath(0), new(unix.Statfs_t))) // It returns once the mount knows the free space.
+func testKilledMapper(t *testing.T, cluster *local.Cluster, paused local.Kind, size int, limit time.Duration) {
 	mapper := startLargeMapper(t, cluster.MountPath(0)+"/cache", int64(size))
 	for _, server := range cluster.Nodes(paused) {
 		check(t, cluster.Pause(server))

@@ -47,7 +47,9 @@ func TestATruncationThatKeepsTheSizeFollowsMappedWritesToItsOwnFile(t *testing.T
 }
 
 func TestAMapperCanBeKilledDuringAnOutage(t *testing.T) {
-	known.RacyBug(t, "killed-mapper-waits-for-the-servers", func(t *testing.T) { testKilledMapper(t, local.Store, 300<<20, 5*time.Second) })
+	known.RacyBug(t, "killed-mapper-waits-for-the-servers", func(t *testing.T) {
+		testKilledMapper(t, labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2}), local.Store, 300<<20, 5*time.Second)
+	})
 }
 
 // scatteredMapper leaves a gap after each page, so that each has a write-back of its own.
