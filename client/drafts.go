@@ -81,9 +81,11 @@ func (c *Client) ownDraft(dir Node, sequence uint64) (_ Snapshot, found bool) {
 }
 
 // draftNamed returns the sequence for which a name in .snap stands, or 0 if that is no draft's.
-func draftNamed(name string) (sequence uint64) {
+func draftNamed(name string) uint64 {
 	if number, isDraft := strings.CutPrefix(name, draftPrefix); isDraft {
-		sequence, _ = strconv.ParseUint(number, 10, 64) // No draft has what a failure gives.
+		if sequence, err := strconv.ParseUint(number, 10, 64); err == nil {
+			return sequence
+		}
 	}
-	return sequence
+	return 0
 }

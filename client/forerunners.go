@@ -58,11 +58,23 @@ func (c *Client) successions(ctx context.Context, dir Node, ancestors int) (all 
 	return all, nil
 }
 
+type searcherKey struct{}
+
+// SearchingIf keeps the search for forerunners to the directories that pass a test. One that may lie below another counts as Withheld.
+func SearchingIf(ctx context.Context, maySearch func(Attr) bool) context.Context {
+	return context.WithValue(ctx, searcherKey{}, maySearch)
+}
+
 // forerunnerIn returns 0 if the snapshot has no directory at the end of the way.
 func (c *Client) forerunnerIn(ctx context.Context, s succession, snapshot Snapshot) (uint64, error) {
 	dir := Node{Snapshot: snapshot.Sequence, Ino: s.removed}
 	for _, name := range s.way {
-		attr, err := c.Lookup(ctx, Place{dir, name})
+		attr, err := c.Stat(ctx, dir, Recent)
+		if maySearch, limited := ctx.Value(searcherKey{}).(func(Attr) bool); err == nil && limited && !maySearch(attr) {
+			return 0, syscall.EACCES
+		} else if err == nil {
+			attr, err = c.Lookup(ctx, Place{dir, name})
+		}
 		if snapshot.Remains && errors.Is(err, syscall.EIO) {
 			return 0, nil
 		} else if dir = attr.Node; err != nil || !dir.IsDir() {
@@ -78,7 +90,9 @@ func (c *Client) askForerunners(ctx context.Context, s succession, request *pb.S
 	page, more, err := c.askSnapshots(ctx, s.dir, request)
 	for _, snapshot := range page {
 		if !snapshot.Withheld {
-			if snapshot.Forerunner, err = c.forerunnerIn(ctx, s, snapshot); err != nil {
+			if snapshot.Forerunner, err = c.forerunnerIn(ctx, s, snapshot); errors.Is(err, syscall.EACCES) {
+				snapshot, err = Snapshot{Sequence: snapshot.Sequence, Withheld: true}, nil
+			} else if err != nil {
 				return nil, 0, err
 			}
 		}
@@ -144,7 +158,7 @@ func (c *Client) Forerunner(ctx context.Context, dir Node, sequence uint64) (Sna
 	for _, s := range successions {
 		if found, _, err := c.askForerunners(ctx, s, &pb.SnapshotsRequest{Sequence: sequence, Limit: 1}); err != nil {
 			return Snapshot{}, err
-		} else if len(found) > 0 && found[0].Sequence == sequence {
+		} else if len(found) > 0 && found[0].Sequence == sequence && !found[0].Withheld {
 			return found[0], nil
 		}
 	}

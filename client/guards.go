@@ -19,7 +19,7 @@ import (
 //
 // The error is EACCES if the credential's subtrees hide a part of the long way.
 func (c *Client) Guards(ctx context.Context, dir Node, snapshot Snapshot) (guards []Attr, _ error) {
-	if snapshot.Dir == dir.Ino {
+	if snapshot.Dir == dir.Ino && snapshot.Forerunner == 0 {
 		return nil, nil
 	}
 	passed := map[uint64]Attr{}

@@ -1,6 +1,6 @@
 # A pass is forgotten if the checked directory was removed and made again
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** An independent tester of the check (a model), whose finds were first mended in part. Its script was lost, so these are the ways that the developer (a model) found again, and may not be the same.
 
@@ -16,6 +16,11 @@ Two attempts guessed at the forerunner from paths, when the check ran, and were 
 - The second spared directories that lived on elsewhere. An independent tester (a model) showed that it refused a new directory after a rollback had removed the old one, or after that had been renamed and then deleted. It missed a remade directory that was then moved.
 
 Only the moment at which a name changes hands tells these apart.
+
+An independent tester (a model) showed that the third let a user read below a closed directory, since a directory's own snapshot skipped the guards. It no longer does for a forerunner, and the search stops at a closed directory (forerunner-rights.sh).
+It also refused a shot that had come through a remade staging directory. So a directory now loses its forerunners when it gets another name.
+
+**What is left** A lost pass is therefore missed once the remade directory has been renamed. So it is once a subdirectory of that has been renamed or moved out. internal/lab/e2e/reproducers/testdata/fix-emptied-pass-is-forgotten/run is marked.
 
 **Test** frame-successors.sh in internal/lab/e2e/mounts, and `TestALimitedMountGivesNoKinderVerdict`.
 

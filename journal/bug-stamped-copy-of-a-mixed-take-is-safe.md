@@ -8,7 +8,7 @@
 
 **Cause** A patch of a small frame reaches the copy as a rewrite, and a transfer never lowered a count. So every frame of the copy had been rewritten once since its last snapshot, as in a whole take.
 
-**Fix** The copy gets its original's history as it is, if the transfer goes on from a common snapshot. So it does if the whole sequence now equals the source's, unless every frame is new and unpatched. That also mends a copy that stayed mixed after its original's half take was rolled back, which another tester (a model) found.
+**Fix** The copy gets its original's history as it is, if the transfer goes on from a common snapshot. So does one that has just been written for a patched original, if the whole sequence now equals the source's. For a while all of such a sequence did, and an idle `sync` wiped a destination's counts. That also mends a copy that stayed mixed after its original's half take was rolled back, which another tester (a model) found.
 
 **Test** frame-history.sh in internal/lab/e2e/mounts.
 

@@ -11,7 +11,7 @@
 **Fix** From level 3 the command checks a draft: a pin that no task shares, and that no `.snap` lists. If it passes, its session gives it the name. Otherwise it goes with the command's descriptor, or with the session. Nothing is deleted or renamed.
 A draft keeps its sequence, so a snapshot can now appear behind a later one. A mirror therefore waits at a draft, and a recovery keeps a snapshot that any group knows by name.
 A check heeds earlier drafts as it does snapshots. At first it did not, and an independent tester (a model) had a pass vanish unseen between two checks that overlapped.
-That tester also showed that the command slept three times as long as an outage that had cost it its draft. It now rests by the time of its look alone. And a mirror of the last release overtook a draft, and so never sent it. A mount now refuses that mirror its hold meanwhile. That leaves a short race, so the upgrade asks for new mirrors before level 3.
+That tester also showed that the command slept three times as long as an outage that had cost it its draft. It now rests by the time of its look alone. And a mirror of the last release overtook a draft, and so never sent it. So the upgrade asks for new mirrors before level 3.
 
 What failed or was rejected:
 - We took the snapshot as `unchecked-TIME`, and let any client confirm its name. That [failed beside a mirror, and let a render node name another's snapshot](bug-fix-provisional-names.md).

@@ -9,9 +9,9 @@
 **Cause** Counts that are unequal stay so, and rewrites were judged apart from removals.
 
 **Fix** The same cause made half a take safe if it evened out the counts: frames 1-2, 1-4, 3-4. From level 3 each file notes its predecessor's mtime, which copies can carry (`internal/snapshot/frames/rounds.go`).
-With even counts, frames are mixed in if they were saved again after one round had reached every frame. They are not if that round had itself saved a frame twice, as tasks with checkpoints do. And one round is a whole take, whether it removes frames or overwrites them.
+With even counts, frames are mixed in if they were saved again after one round had reached every frame. They are not if that round had itself saved a frame twice, as tasks with checkpoints do.
 
-**What is left** A whole take after half a take is still refused, since it makes the same calls as half a third (see below). Half a take still passes if it evens out the counts after a take that saved a frame twice, or if it overwrites in place.
+**What is left** A whole take after half a take is still refused, since it makes the same calls as half a third (see below). So can be one that removes some frames and overwrites the rest. We passed that for a while, but an independent tester (a model) showed that this passed half a take after test frames had been cleared out. Half a take still passes if it evens out the counts after a take that saved a frame twice, or if it overwrites in place.
 
 **Cost** A field in a rewritten file's inode. A first take needs `--mixed` if its tasks save twice and run in just two waves.
 

@@ -42,18 +42,3 @@ func (l *listing) setDraft(next *draft) {
 		former.release()
 	}
 }
-
-// checkNoDraftBefore keeps a mirror of level 2, which sees no drafts, from sending a snapshot ahead of one. It tries again later.
-func (r controlled) checkNoDraftBefore(name string) error {
-	next, err := r.client.FindSnapshot(r.ctx, r.here(), name)
-	for after, more := uint64(0), next.Origin == 0; err == nil && more && after < next.Sequence; {
-		var page []client.Snapshot
-		page, more, err = r.client.PastAfter(r.ctx, r.here(), 0, after, 0)
-		for _, s := range page {
-			if after = s.Sequence; s.Draft && s.Dir == next.Dir && s.Sequence < next.Sequence {
-				return syscall.EBUSY
-			}
-		}
-	}
-	return err
-}

@@ -60,9 +60,6 @@ func (r controlled) SetHoldOf(uid uint32, name string, sequence uint64, held boo
 	}
 	change := r.client.ReleaseOwn
 	if held {
-		if err := r.checkNoDraftBefore(name); err != nil {
-			return err
-		}
 		change = r.client.Hold
 	}
 	_, err := change(client.OnlySnapshot(r.ctx, sequence), r.here(), name, uid)
@@ -192,7 +189,7 @@ func (r controlled) Past(parent, after uint64, limit int) ([]client.Snapshot, bo
 	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
 		return nil, false, syscall.EACCES
 	}
-	page, more, err := r.client.PastAfter(r.ctx, client.Node{Ino: r.node.ID.Ino}, parent, after, limit)
+	page, more, err := r.client.PastAfter(r.searching(r.ctx), client.Node{Ino: r.node.ID.Ino}, parent, after, limit)
 	if r.node.ID.Snapshot != 0 && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
 		return nil, false, nil // It has been removed since, which a directory with snapshots cannot be.
 	}
@@ -208,7 +205,7 @@ func (r controlled) FrameRule(attribute string, sequence uint64, kept bool) (dec
 	_, err = r.dir(fuse.X_OK)
 	if err == nil && sequence != 0 {
 		if snapshot, err = r.snapshot(sequence); kept && errors.Is(err, syscall.ENOENT) {
-			if snapshot, err = r.client.Forerunner(r.ctx, r.node.ID, sequence); err == nil {
+			if snapshot, err = r.client.Forerunner(r.searching(r.ctx), r.node.ID, sequence); err == nil {
 				err = r.checkGuards(snapshot)
 			}
 		}

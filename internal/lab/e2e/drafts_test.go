@@ -1,16 +1,13 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -59,9 +56,6 @@ func TestAMirrorWaitsForASnapshotThatIsBeingChecked(t *testing.T) {
 	check(t, err)
 	defer dropped.Close()
 	labtest.Shell(t, other+"/shot", "rm beauty.2.png; mkdir .snap/later; [[ $(ls -A .snap) == later ]]")
-	if err := control.HoldFor(1234, shot, client.Snapshot{Name: "later"}); !errors.Is(err, syscall.EBUSY) {
-		t.Errorf("the first step of a mirror that knows no drafts gives %v", err)
-	}
 
 	background(t, "mirror", other+"/shot", other+"/copy", "--every", "100ms")
 	time.Sleep(time.Second) // A mirror that waits for nothing has now sent the later one.

@@ -193,6 +193,9 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	u.countRewrite(inode, cmp.Or(edit.Replaced, u.replacedBy(edit, part)), part.DatesPredecessors)
 	u.changeLink(inode, edit, part.Time)
 	u.fillVacancy(inode, part)
+	if edit.GetsFinalName {
+		inode.Forerunners = nil
+	}
 	follow(inode, edit.Follows)
 	u.putInode(inode)
 	return inode

@@ -35,7 +35,7 @@ func (v *remoteView) handOnHistories(plan *namespace.Plan, step *pb.Step) error 
 			var err error
 			switch leaves, comes := edit.Was != 0, edit.Entry.Type != 0; {
 			case leaves && !comes && getsFinalName(plan, edit):
-				edit.Leaves = &pb.Vacancy{}
+				edit.Leaves, linkOf(plan, edit.Was).GetsFinalName = &pb.Vacancy{}, true
 			case (!leaves || isOwnFile(edit.Was)) && (!comes || isOwnFile(edit.Entry.Ino)), leaves && edit.Was == edit.Entry.Ino:
 			case !comes:
 				edit.Leaves, err = v.leftBy(edit, plan, step.Time)

@@ -15,7 +15,7 @@ import (
 // the directories that had its path, and were removed from there.
 
 // errWithheld says why a snapshot that is client.Snapshot.Withheld leaves a directory unchecked.
-var errWithheld = errors.New("an earlier snapshot has it outside this credential's subtrees, so a second take or a lost pass may not show")
+var errWithheld = errors.New("an earlier snapshot has it outside this credential's subtrees or in a closed directory, so a second take or a lost pass may not show")
 
 // holder is an earlier snapshot that has a directory, though not in its present parent.
 type holder struct {

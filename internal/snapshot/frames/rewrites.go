@@ -12,9 +12,6 @@ import (
 
 // mixtureByCounts goes by the rewrites, and then also by the removals.
 func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
-	if t.isOneRound() {
-		return Ranges{}, nil
-	}
 	rewritten, err := s.rewrittenLast(t, earlier)
 	if len(rewritten) > 0 || err != nil || !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 }) {
 		return rewritten, err

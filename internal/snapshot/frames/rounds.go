@@ -30,14 +30,6 @@ func (*survey) mixtureByRounds(t take, _ []take) (Ranges, error) {
 	return numbers(t.frames, late), nil
 }
 
-// isOneRound reports whether the latest saves have replaced every frame once, by whatever means, and none is ahead of another.
-func (t take) isOneRound() bool {
-	began := t.oldestTime()
-	return !slices.ContainsFunc(t.frames, func(m *member) bool {
-		return m.Removals.Previous == 0 || m.Removals.Previous >= began || m.predecessors() != t.frames[0].predecessors()
-	})
-}
-
 func (t take) oldestTime() int64 {
 	return slices.MinFunc(t.frames, func(a, b *member) int { return cmp.Compare(a.WrittenAt(), b.WrittenAt()) }).WrittenAt()
 }

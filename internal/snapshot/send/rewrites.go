@@ -50,9 +50,9 @@ func (mountMarks) KeepHistory(source, destination string, written func(name stri
 		}
 	}
 	for shape, files := range alike {
-		if len(files) > 1 && len(files) == counts[shape] && (stale[shape] || slices.ContainsFunc(files, original.isAmended)) {
-			for i := range files {
-				files[i].exact = true
+		if len(files) > 1 && len(files) == counts[shape] {
+			for i, f := range files {
+				files[i].exact = exact || f.isAmended() && written(f.Name)
 			}
 		}
 		for _, change := range historiesFor(files, !stale[shape]) {

@@ -5203,6 +5203,7 @@ type Part_LinkEdit struct {
 	// From level 3 on, if its shard cannot know what has had the new name: the counts of the file that has it, or else what the last occupant left.
 	Replaced      *Inode   `protobuf:"bytes,762,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	Follows       *Vacancy `protobuf:"bytes,763,opt,name=follows,proto3" json:"follows,omitempty"`
+	GetsFinalName bool     `protobuf:"varint,764,opt,name=gets_final_name,json=getsFinalName,proto3" json:"gets_final_name,omitempty"` // From level 3 on. The forerunners under its former name then say nothing of it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5277,6 +5278,13 @@ func (x *Part_LinkEdit) GetFollows() *Vacancy {
 		return x.Follows
 	}
 	return nil
+}
+
+func (x *Part_LinkEdit) GetGetsFinalName() bool {
+	if x != nil {
+		return x.GetsFinalName
+	}
+	return false
 }
 
 type Part_Tag struct {
@@ -6621,7 +6629,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x92\x05\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xbb\x05\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
@@ -6634,14 +6642,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12)\n" +
-	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\xae\x01\n" +
+	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\xd7\x01\n" +
 	"\bLinkEdit\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04name\x18( \x01(\fR\x04name\x12+\n" +
 	"\breplaced\x18\xfa\x05 \x01(\v2\x0e.realmfs.InodeR\breplaced\x12+\n" +
-	"\afollows\x18\xfb\x05 \x01(\v2\x10.realmfs.VacancyR\afollows\x1a)\n" +
+	"\afollows\x18\xfb\x05 \x01(\v2\x10.realmfs.VacancyR\afollows\x12'\n" +
+	"\x0fgets_final_name\x18\xfc\x05 \x01(\bR\rgetsFinalName\x1a)\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +

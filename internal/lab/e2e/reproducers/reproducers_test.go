@@ -24,6 +24,8 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
+	"fix-emptied-pass-is-forgotten",
+	"move-changes-an-old-snapshots-verdict",
 	"user-whole-second-take-stays-mixed",
 }
 

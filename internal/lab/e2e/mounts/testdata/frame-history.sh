@@ -189,16 +189,17 @@ render beauty 3 4
 stamp 1 2 3 4
 judged . mixed
 
-# With no snapshot: that half take, tasks that save twice side by side, and a whole take that removes only some frames first.
+# With no snapshot: that half take, tasks that save twice side by side, and half a take after test frames were cleared out.
 saves() { mkdir "$A/$1" && cd "$A/$1" && realmfs snapshot range . 1-4 && for n in "${@:2}"; do render beauty "$n" "$n"; done; }
 saves evened-bare 1 2 1 2 3 4 3 4
 afresh mixed
 saves side-by-side 1 1 2 2 3 4 3 4
 judged . safe
-saves two-means 1 2 3 4
-rm beauty.[12].png
+saves cleared 3 4
+rm beauty.*
 render beauty 1 4
-afresh safe
+render beauty 1 2
+judged . mixed
 
 # A stamp reaches the copies of small frames as a rewrite of each, which is no whole take.
 saves restamped 1 2 3 4 3 4
@@ -216,9 +217,11 @@ judged "$B/live" mixed
 saves taken-back 1 2 3 4
 await . first
 render beauty 1 2
-afresh mixed
+await . half --mixed
 realmfs snapshot rollback . first --yes
-both safe
+await . restored
+for name in first half restored; do realmfs sync .snap/$name "$B/taken-back-copy"; done
+judged "$B/taken-back-copy" safe
 
 # One save of every frame since a snapshot: a stamp after the range has grown, and a take in place after half of one.
 saves longer 1 2
@@ -232,4 +235,10 @@ await . half --mixed
 skipping 8 4 3 2 1
 await . whole
 skipping 8 2 3 4
+judged . mixed
+
+# A sync from a copy without counts leaves the shot its own.
+saves idle 1 2 3 4 1 2
+cp -a . ../idle-saved
+realmfs sync ../idle-saved .
 judged . mixed

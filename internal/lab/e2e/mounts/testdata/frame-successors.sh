@@ -93,3 +93,13 @@ judged undone unfinished "$lost"
 realmfs snapshot rollback . before --yes
 render undone/beauty
 judged undone safe
+
+# A staging directory is made anew for each shot. The snapshot's name is like that of a draft.
+render incoming/first kept/{beauty,depth}
+realmfs snapshot create . draft-20270109143000123456789 --when-complete --timeout 1m --ignore remade --ignore other --ignore swapped --ignore renumbered --ignore sq --ignore undone
+mkdir sh010 && mv incoming/* sh010 && rmdir incoming
+render incoming/second
+mv incoming sh020
+judged sh020 safe
+rm kept/depth.*
+judged kept unfinished 'has been emptied'
