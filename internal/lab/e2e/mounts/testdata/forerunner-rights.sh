@@ -1,5 +1,5 @@
 # A user who rearranges her own directories gets no way into another's closed one, and learns none of its names.
-# Needs: root
+# Needs: root setpriv
 hers() { setpriv --reuid 1001 --regid 1001 --clear-groups "$@"; }
 install -d -o 1001 -g 1001 "$A/home"
 cd "$A/home"
