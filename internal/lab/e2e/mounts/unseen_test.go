@@ -102,7 +102,6 @@ func TestAResetLetsNoProgramGoOnWhoseMappingKeptItsLock(t *testing.T) {
 	wantChanges(t, dir)
 }
 
-
 func TestAKilledUnseenCallerEndsDuringAnOutage(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
