@@ -74,7 +74,8 @@ func (c *Client) refuseIfSetAside(ctx context.Context, dir Node, evenIfEntered b
 // refuseIfSetAside lets a file be read if any of its names may be.
 func (f *File) refuseIfSetAside(ctx context.Context) (err error) {
 	c, era := f.client, f.client.Era()
-	if era == c.asides.firstEra || f.Node().ReadOnly() {
+	// After a takeover, nothing tells by which name a file of this era was opened. A mount has checked that itself.
+	if era == c.asides.firstEra || c.asides.firstEra == 0 && f.opened >= era || f.Node().ReadOnly() {
 		return nil
 	}
 	c.mu.Lock()

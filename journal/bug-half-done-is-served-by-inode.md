@@ -29,3 +29,6 @@ A file that was open before the recovery gets that even then, and a mount checks
 The test failed once [open directories followed renames](bug-fix-remote-rename-drops-directory-lock.md), since a lookup of the new name then took the old node along. They now follow no such name.
 
 **A failed run** Seed 2 of `TestRecoveries` showed that the first fix refused a client that had found the new name by a listing. That now counts as a lookup does.
+
+**Its tester** found that after a remount, a file that had been opened by the new name gave ESTALE, and any open file waited for its ancestors' crews. After a takeover, a file of the present era is no longer checked.
+Its two scripts are in `internal/lab/e2e/reproducers/testdata/fixed`.

@@ -59,6 +59,15 @@ func (i *Inode[N]) displace(name string) {
 	i.displaced[d.child.ID] = d
 }
 
+// NoteRemoval follows this mount's removal of a name. The kernel marks as dead the directory that it had found there, which may be a displaced one.
+func (t *Table[N]) NoteRemoval(at Place[N]) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, d := range at.Dir.inode().displaced {
+		d.child.mayBeDead = d.child.mayBeDead || d.name == at.Name
+	}
+}
+
 // IsDisplaced reports whether the kernel has been told that a directory's name leads to it no longer.
 func (t *Table[N]) IsDisplaced(dir N) bool {
 	t.mu.Lock()
@@ -73,7 +82,7 @@ func (t *Table[N]) FollowReturn(at Place[N], dir client.Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if d := at.Dir.inode().displaced[dir]; d != nil && d.name == at.Name && t.knownLocked(at, dir) == nil {
-		if d.detach(); d.child.lookups > 0 && !d.child.moving && len(d.child.names) == 1 && d.child.names[0] == d {
+		if d.detach(); d.child.lookups > 0 && !d.child.moving && !d.child.mayBeDead && len(d.child.names) == 1 && d.child.names[0] == d {
 			d.child.addName(d.dir, d.name)
 		}
 	}
@@ -152,7 +161,7 @@ func (t *Table[N]) FollowRename(at Place[N], dir client.Node, mayFollow func(N) 
 	for _, n := range t.OpenNodes(dir) {
 		i := n.inode()
 		isBeside := func() bool {
-			return at.latest() == nil && !i.moving && len(i.names) == 1 && i.names[0].dir == at.Dir.inode()
+			return at.latest() == nil && !i.moving && !i.mayBeDead && len(i.names) == 1 && i.names[0].dir == at.Dir.inode()
 		}
 		t.mu.Lock()
 		was := isBeside()

@@ -55,6 +55,7 @@ type Inode[N any] struct {
 	used        time.Time                  // When it was last looked up, or picked for pruning.
 	picked      bool
 	wasOpened   bool
+	mayBeDead   bool // Of a directory: no lookup may give it again (NoteRemoval).
 }
 
 func (i *Inode[N]) inode() *Inode[N] { return i }
