@@ -567,6 +567,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Mounts that returned at once used up a meta's connections](bug-returning-mounts-use-up-connections.md) | Fixed |
 | [With TLS, honest mounts on one address waited half a minute for idle stores](bug-one-address-shares-62-megabytes.md) | Fixed |
 | [A read waited twice for a paused proxy](bug-silent-proxy-is-waited-for-twice.md) | Fixed |
+| [One user's mappings slow every change on the mount](bug-one-users-mappings-slow-the-others.md) | Open |
 | [A credential could not be renewed once one of its subtrees was removed](bug-no-renewal-after-a-subtree-is-removed.md) | Fixed |
 | [A mirror took its own late close for a change at its destination](bug-mirror-takes-a-late-close-for-a-change.md) | Fixed |
 | [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Fixed, but for a limit |
