@@ -33,6 +33,8 @@ const (
 	longWait        = longestRound / 2
 	passesAfterWait = 32
 	passesLast      = 2 * time.Millisecond // So they serve mostly calls that have arrived meanwhile.
+	// Whenever its waits add up to backlogWait, so may all that have arrived by then. A mount can have hundreds, and a save behind them.
+	backlogWait = 200 * time.Millisecond
 	// Background calls get one turn in so many, however many others wait.
 	backgroundShare = 4
 
@@ -142,19 +144,35 @@ func (l *backgroundLine) callNext() bool {
 // awaitTurn returns when a frame may be read on.
 func (c *caller) awaitTurn(h *header) error {
 	line := c.account.budget.background
+	hasWaited := c.backlog > 0
+	c.backlog = max(c.backlog-headerSize-h.message-h.bulk, 0)
 	if h.priority == wire.Urgent || line == nil {
 		return c.account.pace(c.ctx, h)
 	}
-	if line.readers.add(&c.counted); c.passes > 0 && time.Since(c.waitedUntil) < passesLast {
+	if line.readers.add(&c.counted); hasWaited || c.passes > 0 && time.Since(c.waitedUntil) < passesLast {
 		defer func(own wire.Priority) { h.priority = own }(h.priority)
 		c.passes, h.priority = c.passes-1, wire.Urgent
 	}
 	began := time.Now()
 	err := c.account.pace(c.ctx, h)
+	if c.waited += time.Since(began); c.waited >= backlogWait {
+		c.waited, c.backlog = 0, c.unread()
+	}
 	if time.Since(began) >= longWait {
 		c.passes, c.waitedUntil = passesAfterWait, time.Now()
 	}
 	return err
+}
+
+// unread returns about how many bytes have arrived, and are still to be read. Nil has none.
+func (c *conn) unread() (bytes int) {
+	if c == nil {
+		return 0
+	}
+	_ = c.socket.raw.Control(func(fd uintptr) { // Both fail only on a closed socket.
+		bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+	})
+	return bytes + c.reader.Buffered()
 }
 
 // headcount counts the connections that have been used in each second.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"runtime"
@@ -36,6 +37,43 @@ func TestALaunchGetsNoMoreReadsInThanTheServerCanDo(t *testing.T) {
 		})
 		if most.Load() > int64(allowed) || line.length.Load() > 0 && line.behind.at.Load() == nil {
 			t.Errorf("%d reads were ahead of a save", most.Load())
+		}
+	})
+}
+
+func TestASaveWaitsForFewRoundsHoweverManyReadsItsMountHasSent(t *testing.T) {
+	const reads = 300
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	mount, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mount.Close()
+	mount.Write(bytes.Repeat(header{method: wire.Lookup.ID, priority: wire.Background}.frame(nil), reads))
+	socket, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	synctest.Test(t, func(t *testing.T) {
+		b, began := budget{background: newBackgroundLine()}, time.Now()
+		c := &caller{conn: newConn(socket), ctx: t.Context(), account: b.open(render(1), machine(0))}
+		go func() {
+			for wire.Sleep(t.Context(), 20*time.Millisecond) == nil {
+				b.background.callNext()
+			}
+		}()
+		for range reads {
+			if h, err := readHeader(c.reader); err != nil || c.awaitTurn(&h) != nil {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the next frame waits for %v", took)
 		}
 	})
 }

@@ -107,6 +107,8 @@ type caller struct {
 	counted     int64 // See headcount.add.
 	passes      int   // See longWait.
 	waitedUntil time.Time
+	waited      time.Duration // See backlogWait.
+	backlog     int           // So many more bytes need no turn.
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc // Of those that are running.
