@@ -531,7 +531,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Fixed |
 | [A paused reader delayed another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Fixed |
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
-| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Partly |
+| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Fixed |
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
@@ -746,10 +746,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Fixed |
 | [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Fixed |
 | [With read leases, the top directory and root's descriptors were judged by an old mode](bug-leases-judge-by-an-old-mode.md) | Fixed |
-| [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
 | [A schedule stops while a shard that has left its directory is down](bug-fix2-schedule-stops-for-a-shard-that-left.md) | Fixed |
 | [With read leases and stopped clocks, `rm -r` and others still change things through an old name](bug-fix2-rm-follows-an-old-name.md) | Open |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Fixed |
+| [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
 | [A moved shot's emptied pass is missed from its new parent](bug-user-moved-shot-hides-an-emptied-pass.md) | Fixed |
 | [A limited mount calls a shot safe whose past it cannot see](bug-user-limited-mount-gives-a-kinder-verdict.md) | Fixed |
 | [A limited mount misses a frame range that is set above its subtree](bug-user-limited-mount-misses-an-inherited-range.md) | Fixed |
@@ -809,6 +809,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
 | [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |
 | [A write can uncover false zeros in a last page that takes over a second to drop](bug-slow-drop-uncovers-false-zeros.md) | Open |
+| [Crossed copies on mounts in containers put parts of writes into snapshots](bug-fix3-ring-of-copies-puts-half-a-write-in-a-snapshot.md) | Open |
 | [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md) | Fixed |
 | [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Fixed |
 | [The writers of one file waited twice as long for ENOSPC](bug-shared-file-stretches-the-wait-for-room.md) | Fixed |

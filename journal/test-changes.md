@@ -1266,6 +1266,9 @@ The rig of `torture` changed with the system, and in no limit, timing or seed:
 - Its operator accepts a recovery with `--expire-backups`, which is what accepting used to do unasked.
 - The names of two faults come from constants that the judge shares, and one loop of assertions became `wantChecked`.
 
+frame-history.sh called a sequence safe whose last frame alone had a second patch. It now demands "mixed", since a retake of that frame makes the same calls.
+A second reader (a model) checked that, and found the tests that replaced three reproducers of wrong verdicts slightly weaker. They have since got back the stamped take in new directories, and the 30 s and four frames of the render node's race.
+
 ## Checks that excused too much
 
 Each of these only adds a demand.
@@ -1277,3 +1280,11 @@ Each of these only adds a demand.
 | Nothing checked that `--disk-cache` flips a bit. | A run that flips none is broken. |
 | No test guarded the refusal of a former occupant's batches. | `TestR15ABatchOfAFormerTenureIsRefused`, which fails without it. |
 | The witness of `TestLeases` reads through the code that it checks. | Each of its listings and reads must ask a shard. |
+
+A second reader (a model) agreed with this section and the one before. The witness's check is weak for files, whose lookups alone satisfy it.
+It also read "A stricter judge", and found one rule looser: a followed roamer's `OpenLog` or `Append` may now wait beside a paused mount. No roamer of the load makes those calls.
+
+## Slow simulations run side by side
+
+On 13 crowded cores, package `sim` once ran into the 15 minutes that each package has, since most of its tests run in turn. Four of the slowest now run beside the others.
+They have a simulated clock, so their limits, timing and seeds are the same.
