@@ -33,7 +33,8 @@ One run each, on a busy machine:
 **Wrong guess** That bounding the line would do. The probes that a long line provokes cost more than its reads.
 
 **A regression** An independent tester (a model) found that without TLS a save now waited 11 to 25 s behind hundreds of lookups of its own mount, a round of the line for each.
-Whenever a connection's waits add up to 0.2 s, all its frames that have arrived now pass (`TestASaveWaitsForFewRoundsHoweverManyReadsItsMountHasSent`). The table is from before that.
+Whenever a connection's waits add up to 0.2 s, all its frames that have arrived now pass (`TestASaveWaitsForFewRoundsHoweverManyReadsItsMountHasSent`). That left 4 s with 256 threads, and 11 s with 1,500. So without TLS they pass at every turn, which gave 1.9 and 3.5 s.
+ced2b657, which has no line there, took 0.1 to 0.3 s with 256. The table is from before this.
 
 **Test** `TestASavesCallsGoAheadOfALaunch` (build tag `heavy`) has 1,500 clients with real sockets, routers and priorities, and the real sensor of idle processors. About 15 of their calls are served during one of a save, where 1,200 were. It found the third cause.
 `TestALaunchGetsNoMoreReadsInThanTheServerCanDo`, `TestAServerThatTurnsACrowdAwayCountsAQuarterOfItsTicks` and `TestReadersOfALargeFarmDoNotProbeALeaderThatIsAsSlowAsUsual` each show one rule.

@@ -34,6 +34,7 @@ const (
 	passesAfterWait = 32
 	passesLast      = 2 * time.Millisecond // So they serve mostly calls that have arrived meanwhile.
 	// Whenever its waits add up to backlogWait, so may all that have arrived by then. A mount can have hundreds, and a save behind them.
+	// Without TLS that holds for every turn.
 	backlogWait = 200 * time.Millisecond
 	// Background calls get one turn in so many, however many others wait.
 	backgroundShare = 4
@@ -155,7 +156,7 @@ func (c *caller) awaitTurn(h *header) error {
 	}
 	began := time.Now()
 	err := c.account.pace(c.ctx, h)
-	if c.waited += time.Since(began); c.waited >= backlogWait {
+	if c.waited += time.Since(began); c.waited >= backlogWait || c.account.calls == serverCalls && !hasWaited {
 		c.waited, c.backlog = 0, c.unread()
 	}
 	if time.Since(began) >= longWait {
