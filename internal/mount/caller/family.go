@@ -26,7 +26,6 @@ type Family struct {
 	members, strangers map[uint32]*os.Root
 	elders             map[uint32]*os.Root // The first members' ancestors, which may be orphans in their sessions too.
 	sessions           []uint32
-	lateMappers        chan []string // Until it has given those, anybody may be a member.
 }
 
 // FamilyOf sends no file system a request, and neither do a Family's methods.
@@ -35,24 +34,10 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 	f.members, f.strangers, f.elders = map[uint32]*os.Root{}, map[uint32]*os.Root{}, map[uint32]*os.Root{}
 	f.self, _ = os.Readlink(f.procfs + "/self")
 	dirs, _ := filepath.Glob(f.procfs + "/[0-9]*") // Without any, the family is empty.
-	f.found(slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool { return !f.isOpenIn(Thread(dir)) }))
-	mappers := make(chan []string, 1)
-	go func() {
-		mappers <- slices.DeleteFunc(dirs, func(dir string) bool {
-			return filepath.Base(dir) == f.self || len(mappingsOf(livingIn(dir), device, inode)) == 0
-		})
-	}()
-	select {
-	case dirs := <-mappers:
-		f.found(dirs)
-	case <-time.After(mappersLimit):
-		f.lateMappers = mappers
-	}
-	return f
-}
-
-func (f *Family) found(holders []string) {
-	for _, dir := range holders {
+	for _, dir := range dirs {
+		if !f.isOpenIn(Thread(dir)) && !f.mayBeMappedIn(dir) {
+			continue
+		}
 		if line := f.lineOf(Thread(dir)); len(line) > 0 {
 			f.note(f.members, line[0].id)
 			f.sessions = append(f.sessions, line[0].session)
@@ -60,6 +45,19 @@ func (f *Family) found(holders []string) {
 				f.note(f.elders, ancestor.id)
 			}
 		}
+	}
+}
+
+func (f *Family) mayBeMappedIn(dir string) bool {
+	mapped := make(chan bool, 1)
+	go func() {
+		mapped <- filepath.Base(dir) != f.self && len(mappingsOf(livingIn(dir), f.device, f.inode)) > 0
+	}()
+	select {
+	case is := <-mapped:
+		return is
+	case <-time.After(mappersLimit):
+		return true
 	}
 }
 
@@ -74,18 +72,11 @@ func livingIn(process string) string {
 	return process
 }
 
-// Has reports whether a thread's process may be in the family.
+// Has reports whether a thread's process is in the family.
 func (f *Family) Has(thread Thread) bool {
 	line := f.lineOf(thread)
 	if len(line) == 0 || strconv.Itoa(int(line[0].id)) == f.self {
 		return false
-	}
-	if f.lateMappers != nil {
-		if len(f.lateMappers) == 0 {
-			return true
-		}
-		f.found(<-f.lateMappers)
-		f.lateMappers = nil
 	}
 	var parent process
 	for _, p := range slices.Backward(line) {
