@@ -1299,3 +1299,13 @@ They have a simulated clock, so their limits, timing and seeds are the same.
 | `TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter` | Not as strict: it passed with `mayOnlyReadLocked` always true. Two more cases now keep the mapping read-only during the fault, as that reader proposed, and fail with that change. |
 | `fixed/fix-load-waits-until-the-upgrade-is-finished` | Narrower, since its mapping is now read-only. The old demand is [an open bug](bug-load-waits-for-an-unreachable-writer.md). |
 | `TestAMapperCanBeKilledDuringAnOutage` | An added `statfs` hid a mount that does not know the free space. It has been taken out again. |
+
+## Tasks' paths, diffs and early lookups
+
+A second reader (a model) found these as strict as before, with three exceptions that have yet to be mended:
+
+- `TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory` no longer has a bystander that does not hold the directory.
+- The successor of the diff's reproducer lacks the case in which an ACL bars the user's group.
+- The successor of the second lookup's reproducer waits far longer than 1.5 s for the kill.
+
+Both reproducers are therefore kept in `testdata/fixed`.

@@ -46,6 +46,7 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 			}
 		}
 	}
+	return f
 }
 
 func (f *Family) mayBeMappedIn(dir string) bool {
