@@ -36,6 +36,8 @@ One run each, on a busy machine:
 Whenever a connection's waits add up to 0.2 s, all its frames that have arrived now pass (`TestASaveWaitsForFewRoundsHoweverManyReadsItsMountHasSent`). That left 4 s with 256 threads, and 11 s with 1,500. So without TLS they pass at every turn, which gave 1.9 and 3.5 s.
 ced2b657, which has no line there, took 0.1 to 0.3 s with 256. The table is from before this.
 
+The same tester found that one credential over its limit of connections delayed all fences. Such a refusal no longer counts as being behind. Only that tester's script shows this. A client that really fills a meta's processors can still delay them.
+
 **Test** `TestASavesCallsGoAheadOfALaunch` (build tag `heavy`) has 1,500 clients with real sockets, routers and priorities, and the real sensor of idle processors. About 15 of their calls are served during one of a save, where 1,200 were. It found the third cause.
 `TestALaunchGetsNoMoreReadsInThanTheServerCanDo`, `TestAServerThatTurnsACrowdAwayCountsAQuarterOfItsTicks` and `TestReadersOfALargeFarmDoNotProbeALeaderThatIsAsSlowAsUsual` each show one rule.
 The runs with 10,000 mounts and 20,000 sessions have not been repeated.

@@ -6,7 +6,7 @@
 
 **Cause** A snapshot waits only 250 ms for the shard to hear of its client's closes. A copy could then have a closed file unfinished, and so differ from the live tree. That run's copies were not kept, so that this was its cause is likely, and not proved.
 
-**Fix** At level 3 the end of a reservation already waited for those closes. Now every snapshot that is a copy has the shards ask the writers below it about their marks, at any level.
+**Fix** At level 3 the end of a reservation already waited for those closes. Now a copy that ends no reservation, as below level 3, has the shards ask the writers below it about their marks. The test covers only that way.
 
 **Test** `TestACopyHasItsReceiversClosesWhateverBecomesOfTheWord` in `client`. Its case with the lost word fails without the fix.
 

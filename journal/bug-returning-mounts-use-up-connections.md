@@ -8,7 +8,7 @@
 A mount that polls then kept both for good. And without TLS, whoever came after the limit was refused, be it a server or `status`.
 
 **Fix** No second connection is dialled beside a handshake, a new session's heartbeat is on time, and both connections are closed after 10 s of punctual heartbeats.
-Without TLS the last sixteenth of the connections take turns, as a credential's do, and Raft's are exempt. A meta that turns callers away [is slower to fence](bug-launch-overruns-the-metas.md).
+Without TLS the last sixteenth of the connections take turns, as a credential's do, and Raft's are exempt. A meta that has no connection left for any caller [is slower to fence](bug-launch-overruns-the-metas.md).
 
 **Test** `TestAHeartbeatHasAConnectionOfItsOwnOnlyWhileThatHelps` and `TestWithoutTLSNoNumberOfMountsKeepsOutTheNextCaller`. The run with 3,375 mounts has not been repeated.
 

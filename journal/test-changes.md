@@ -1244,8 +1244,8 @@ A second reader (a model) found the changes of `TestTopFindsTheBusiestOfACrowd`,
 
 | Test | Change |
 |---|---|
-| `TestCallersWithoutTLSLeaveDescriptorsForTheDisk` | It counted the connections that were ever answered. The last ones now take turns, so it counts those that still answer at the end, with the same limits. No second reader has checked this yet. |
-| Those that call `account.pace` or `awaitTurn` | They pass the header by its address. |
+| `TestCallersWithoutTLSLeaveDescriptorsForTheDisk` | It counted the connections that were ever answered. The last ones now take turns, so it counts those that still answer at the end, with the same limits. A second reader (a model) found that as strict, and had it demand answers to late callers too. |
+| Those that call `account.pace` or `awaitTurn` | They pass the header by its address. Their budgets have no spare turns, so they no longer bound the rate at a real store. |
 | `TestASavesCallsGoAheadOfALaunch` | New, beside the launch's test that was found less strict. It labels no call, and does not decide when a processor is idle. |
 ## The tests of ced2b657 that are gone
 

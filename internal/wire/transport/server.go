@@ -133,7 +133,6 @@ func (s *server) serve(socket net.Conn) {
 	}
 	account := s.budget.open(holder, socket.RemoteAddr())
 	if account == nil {
-		s.budget.background.behind.note()
 		s.warn("a client is turned away, since its machine or its credential has too many connections: if it is honest, raise the limit on open files",
 			"peer", socket.RemoteAddr(), "credential", holder.Name, "limit", lobby.Descriptors())
 		return

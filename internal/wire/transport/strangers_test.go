@@ -119,6 +119,9 @@ func TestCallersWithoutTLSLeaveDescriptorsForTheDisk(t *testing.T) {
 			answered = append(answered, conn)
 		}
 	}
+	if len(answered) <= descriptors*7/8 {
+		t.Errorf("only %d callers were ever answered", len(answered))
+	}
 	served := 0
 	for _, conn := range answered { // Some have had to make room for later ones.
 		_, err := conn.Write(header{kind: kindRequest, call: 2}.frame(nil))
