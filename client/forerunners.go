@@ -156,7 +156,7 @@ func (c *Client) Forerunner(ctx context.Context, dir Node, sequence uint64) (Sna
 		return Snapshot{}, err
 	}
 	for _, s := range successions {
-		if found, _, err := c.askForerunners(ctx, s, &pb.SnapshotsRequest{Sequence: sequence, Limit: 1}); err != nil {
+		if found, _, err := c.askForerunners(ctx, s, &pb.SnapshotsRequest{WithWithheld: true, Sequence: sequence, Limit: 1}); err != nil {
 			return Snapshot{}, err
 		} else if len(found) > 0 && found[0].Sequence == sequence && !found[0].Withheld {
 			return found[0], nil

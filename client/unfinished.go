@@ -92,13 +92,6 @@ func (f *File) Abandon(ctx context.Context, counts func(name string) bool) {
 	}
 }
 
-// NewestName returns the name of the file's newest link, or "" if that is not known.
-func (f *File) NewestName() string {
-	f.client.mu.Lock()
-	defer f.client.mu.Unlock()
-	return string(f.inode.Record().GetName())
-}
-
 // MayHaveWritten reports whether the handle has changed the file, or a write-back counts against it.
 func (f *File) MayHaveWritten() bool {
 	f.client.mu.Lock()

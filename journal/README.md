@@ -752,6 +752,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed writer's file is finished if others write too](bug-fix-killed-writer-is-finished.md) | Fixed |
 | [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Partly fixed |
 | [A safe snapshot is refused once its directory has taken the name of a removed one](bug-move-changes-an-old-snapshots-verdict.md) | Open |
+| [A clone that takes a removed shot's name is safe without its pass](bug-clone-in-a-removed-shots-place-forgets-its-pass.md) | Open |
+| [A first take is mixed if its tasks save twice and one frame ran ahead](bug-denoised-first-take-is-mixed.md) | Open |
+| [A frame's directory that is put back after a trial mixes its take](bug-frame-that-is-put-back-is-mixed.md) | Open |
+| [A whole take is mixed if a crashed task is retried in a new frame directory](bug-retried-frame-directory-mixes-a-whole-take.md) | Open |
 | [A finished shot such as `1001/beauty.1001.exr` is never safe](bug-fix-numbered-frames-in-their-own-directories-are-refused.md) | Fixed |
 | [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Fixed |
 | [A first take is mixed if its frames are reopened and patched](bug-fix-patched-first-take-is-mixed.md) | Fixed |

@@ -63,10 +63,6 @@ func (a *audience) enlistLocked(process uint32) {
 
 // noteDeath leaves a file unfinished if a FLUSH comes from the death of one of the handle's crew.
 func (r *request) noteDeath(in *fuse.FlushIn) {
-	if in.Pid == 0 {
-		r.noteHiddenDeath(in)
-		return
-	}
 	a := r.audienceOf(in.Fh)
 	a.mu.Lock()
 	author, thread, crew := a.author, a.thread, slices.Clone(a.crew)
@@ -81,23 +77,6 @@ func (r *request) noteDeath(in *fuse.FlushIn) {
 		r.client.Returned(uint64(thread))
 	}
 	r.abandon(r.ctx, in.Fh)
-}
-
-// noteHiddenDeath searches the host's procfs. That takes time, so it is only for the files whose format would not show a cut.
-func (r *request) noteHiddenDeath(in *fuse.FlushIn) {
-	a, file := r.audienceOf(in.Fh), r.files.get(in.Fh)
-	a.mu.Lock()
-	author := a.hiddenAuthor
-	a.mu.Unlock()
-	if author != 0 && author != in.LockOwner || !file.MayHaveWritten() || !frames.NeedsTrust(file.NewestName()) {
-		return
-	}
-	if r.kernel.Relieve(); !r.host.HasDying() {
-		return
-	}
-	if dies, known := r.ask(patiently, caller.Thread.DiesOfSignal); dies || !known {
-		r.abandon(r.ctx, in.Fh)
-	}
 }
 
 // abandon spares logs and the like, since a copy that cannot carry the mark counts as incomplete.

@@ -79,4 +79,6 @@ func TestACheckHeedsAnEarlierSnapshotThatHasYetToGetItsName(t *testing.T) {
 	defer draft.Close()
 	labtest.Shell(t, shot, "rm fog.*; mkdir .snap/second")
 	fails(t, "name a pass that was removed", "snapshot", "frames", shot, "second", "--range", "1-2")
+	labtest.Shell(t, show, "rmdir shot/.snap/second; mv shot/* .; rmdir shot; mkdir shot; mv beauty.* shot; mkdir shot/.snap/remade")
+	fails(t, "name a pass that was removed", "snapshot", "frames", shot, "remade", "--range", "1-2")
 }

@@ -92,9 +92,8 @@ func InProcess(thread, process uint32) bool {
 // stat has the fields that follow a thread's name in proc_pid_stat(5). It is empty if the thread cannot be seen.
 type stat []string
 
-func statOf(thread uint32) stat { return parseStat(read(thread, "stat")) }
-
-func parseStat(text string) stat {
+func statOf(thread uint32) stat {
+	text := read(thread, "stat")
 	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
 }
 
@@ -118,18 +117,11 @@ func IsDying(thread uint32) bool {
 
 // DiesOfSignal reports whether a signal is ending a thread's process, and the kernel is closing its files. Unlike
 // IsDying it is false for the threads of a process that exits, and it does not wait for one that is in an exec.
-func DiesOfSignal(thread uint32) bool { return IsVisible(thread) && Seen(thread).DiesOfSignal() }
-
-// DiesOfSignal is the function of that name, for any procfs.
-func (t Thread) DiesOfSignal() bool {
-	status := t.read("status")
-	// A thread gives up its memory before its files.
-	return status != "" && !strings.Contains(status, "\nVmSize:") && t.isEndedBySignal()
-}
-
-func (t Thread) isEndedBySignal() bool {
+func DiesOfSignal(thread uint32) bool {
 	const exitCode, signalBits = 52, 0x7f
-	return parseStat(t.read("stat")).value(exitCode)&signalBits != 0
+	status := read(thread, "status")
+	// A thread gives up its memory before its files.
+	return status != "" && !strings.Contains(status, "\nVmSize:") && statOf(thread).value(exitCode)&signalBits != 0
 }
 
 var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}

@@ -47,21 +47,6 @@ func (h Host) possibleCallers() (threads []Thread) {
 	return threads
 }
 
-// HasDying reports whether any thread DiesOfSignal, and may be waiting for FUSE. It is far quicker than Ask, since it
-// looks only at the threads of processes that have given up their memory. Unlike stat, statm waits for no exec.
-func (h Host) HasDying() bool {
-	if !h.ShowsAll() {
-		return false
-	}
-	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // The pattern is well-formed.
-	return slices.ContainsFunc(processes, func(process string) bool {
-		return strings.HasPrefix(Thread(process).read("statm"), "0 ") && Thread(process).isEndedBySignal() &&
-			slices.ContainsFunc(threadsOf(process), func(dir string) bool {
-				return !Thread(dir).sleepsElsewhere() && !strings.Contains(Thread(dir).read("status"), "\nState:\tZ")
-			})
-	})
-}
-
 // threadsOf lists again while threads are ending, since a listing can then skip others.
 func threadsOf(process string) []string {
 	const maxListings = 16

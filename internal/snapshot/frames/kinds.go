@@ -1,12 +1,9 @@
 package frames
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
 )
 
 // kind is what a file is, to judge by its extension.
@@ -84,12 +81,6 @@ func NeverCounts(name string) bool { return typeOf(name).kind == aside }
 
 // IsRendered reports whether a name is that of a picture or a cache, or a temporary name for one.
 func IsRendered(name string) bool { return typeOf(name).kind.isRendered() || finalName(name) != "" }
-
-// NeedsTrust is IsRendered for the formats that cannot be checked.
-func NeedsTrust(name string) bool {
-	t := typeOf(cmp.Or(finalName(name), name))
-	return t.kind == cache || t.kind == picture && !images.CanCheck(t.extension)
-}
 
 // isRendered reports whether such a file must be finished, even if it is in no sequence.
 func (k kind) isRendered() bool { return k == picture || k == cache }

@@ -117,10 +117,10 @@ func startWithoutHostsProcfs(t *testing.T) *local.Cluster {
 	}})
 }
 
-func TestAnUnseenWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
+func TestAnUnseenWriterThatDiesLeavesItsFileUnfinished(t *testing.T) {
 	needRoot(t)
 	known.RacyBug(t, "unseen-death-leaves-a-finished-file", func(t *testing.T) {
-		testEndOfMapper(t, startInContainers(t).MountPath(0), "close(); store(); die()", true)
+		testEndOfMapper(t, startInContainers(t).MountPath(0), "store(); die()", true)
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
-	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
@@ -36,23 +35,6 @@ func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
 		playing.Go(func() { t.Run(steps, func(t *testing.T) { testEndOfMapper(t, top+"/"+steps, steps, unfinished) }) })
 	}
 	playing.Wait()
-}
-
-func TestAnUnseenWriterThatDiesLeavesItsFileUnfinished(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	if !caller.Host("/proc").ShowsAll() {
-		t.Skip("this procfs is not the host's")
-	}
-	top := startInContainers(t).MountPath(0)
-	for steps, unfinished := range map[string]bool{"store(); die()": true, "die()": true, "store()": false, "unmap(); close(); die()": false} {
-		shot := top + "/" + steps
-		check(t, os.Mkdir(shot, 0o755))
-		t.Run(steps, func(t *testing.T) {
-			t.Parallel()
-			testEndOfMapper(t, shot, steps, unfinished)
-		})
-	}
 }
 
 // testEndOfMapper reaps the mapper late before Linux 6.15, which then forgets how it has ended.

@@ -26,6 +26,10 @@ var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
 	"fix-emptied-pass-is-forgotten",
 	"move-changes-an-old-snapshots-verdict",
+	"retried-frame-directory-mixes-a-whole-take",
+	"frame-that-is-put-back-is-mixed",
+	"denoised-first-take-is-mixed",
+	"clone-in-a-removed-shots-place-forgets-its-pass",
 	"user-whole-second-take-stays-mixed",
 }
 
