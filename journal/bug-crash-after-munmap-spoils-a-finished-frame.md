@@ -14,3 +14,5 @@
 If the mount gets a processor only after both have been reaped, it sees the same requests and the same status. So every rule misjudges one of them, and ours errs on the safe side.
 
 **Test** `TestAWriterThatDiesAfterItsUnmappingLeavesItsFileFinished` in internal/lab/e2e/mounts, which is marked.
+
+**A second reader** (a model) accepts that only for a process with no other file open on the mount. With one, the RELEASE comes before or after the dying process's FLUSH, which could tell the two apart.

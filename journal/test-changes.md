@@ -1309,3 +1309,7 @@ A second reader (a model) found these as strict as before, with three exceptions
 - The successor of the second lookup's reproducer waits far longer than 1.5 s for the kill.
 
 Both reproducers are therefore kept in `testdata/fixed`.
+
+## Drafts that others can read
+
+A second reader (a model) found `drafts_test.go` less strict: another mount may now open a draft, and no test yet shows that a limited mount is refused one. The reader's own runs showed that.
