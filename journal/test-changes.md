@@ -1313,3 +1313,8 @@ Both reproducers are therefore kept in `testdata/fixed`.
 ## Drafts that others can read
 
 A second reader (a model) found `drafts_test.go` less strict: another mount may now open a draft, and no test yet shows that a limited mount is refused one. The reader's own runs showed that.
+
+## A test of placement that fails by chance
+
+`TestColumnsStayApartAndEvenThroughALossADrainAndGrowth` failed once in CI's race step, and then in 4 of 2,228 runs that were made to find the cause. A store ends 5.5% below its share, where 5% are promised.
+In the first run that store had 89 groups and columns, so the weight of empty groups has probably taken the place of its bytes. The planner is not yet mended, and the test is unchanged.
