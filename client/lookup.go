@@ -60,11 +60,8 @@ func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
 	case at.Dir.SnapDir:
 		return c.lookupSnapshot(ctx, at)
 	}
-	if err = c.lookup(ctx, at, intent{Use: func(n *inode) { attr = c.attr(n) }}); err != nil {
-		return attr, err
-	}
-	c.noteFound(at.Name, attr.Node)
-	return attr, c.refuseIfSetAside(ctx, at.Dir, false)
+	err = c.lookup(ctx, at, intent{Use: func(n *inode) { attr = c.attr(n) }})
+	return attr, err
 }
 
 // lookupSnapDir needs only the directory's mode and owner to be the latest.

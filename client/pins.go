@@ -33,8 +33,7 @@ type pins struct {
 }
 
 type heldPin struct {
-	dir      uint64 // It is 0 for a draft, which no task may choose.
-	draftOf  uint64
+	dir      uint64
 	users    int
 	lastUsed time.Time
 }
@@ -100,7 +99,7 @@ func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uin
 		if c.pins.sending {
 			err = c.await(ctx, c.pins.sent.next())
 		} else {
-			_, err = c.sendPinsLocked(ctx, s, choice)
+			err = c.sendPinsLocked(ctx, s, choice)
 		}
 		if err != nil {
 			return 0, nil, err
@@ -138,12 +137,12 @@ func (p *pins) dropIdle(test func(sequence uint64, pin *heldPin) bool) {
 }
 
 // sendPinsLocked tells the timeline what the client holds, and takes one more pin unless take is nil. No other request may be under way.
-func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinChoice) (taken uint64, _ error) {
+func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinChoice) error {
 	p := &c.pins
 	if take != nil { // No later task will choose an outdated pin, and none that only lingers may keep this one out.
 		full := len(p.bySequence) >= wire.MaxSessionPins
 		p.dropIdle(func(sequence uint64, pin *heldPin) bool {
-			return full || !take.Draft && pin.dir == take.Dir && sequence != take.Unchanged
+			return full || pin.dir == take.Dir && sequence != take.Unchanged
 		})
 	}
 	p.number++
@@ -162,19 +161,19 @@ func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinCho
 	p.sent.raise()
 	if wire.Is(err, pb.Failure_FENCED) {
 		c.loseLocked(s, err)
-		return 0, nil
+		return nil
 	} else if err != nil {
-		return 0, err
+		return err
 	}
 	p.holder = s
 	maps.DeleteFunc(p.bySequence, func(sequence uint64, _ *heldPin) bool { return !slices.Contains(holds.Sequences, sequence) })
 	if holds.Errno != 0 {
-		return 0, syscall.Errno(holds.Errno)
+		return syscall.Errno(holds.Errno)
 	}
 	if holds.Taken != 0 && p.bySequence[holds.Taken] == nil {
 		p.bySequence[holds.Taken] = &heldPin{dir: take.GetDir(), lastUsed: time.Now()}
 	}
-	return holds.Taken, nil
+	return nil
 }
 
 // tendPins lets go of idle pins, and has each new session take the others over. It ends when none is left, and takes Client.mu.
@@ -185,7 +184,7 @@ func (c *Client) tendPins() {
 			return time.Since(pin.lastUsed) >= PinLinger || p.chosen(&pb.PinChoice{Dir: pin.dir, Position: sequence}) != 0
 		})
 		if s := c.session; !p.sending && !s.ended && (p.untold || p.holder != s) {
-			_, _ = c.sendPinsLocked(s.ctx, s, nil) // After a failure the list stays untold.
+			_ = c.sendPinsLocked(s.ctx, s, nil) // After a failure the list stays untold.
 		}
 		p.tending = p.sending || p.untold || len(p.bySequence) > 0
 		tending = p.tending

@@ -31,15 +31,11 @@ type controlled struct {
 	handle uint64 // Of the open directory.
 }
 
-func (r controlled) prepareSnapshot() error {
-	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
-		return err
-	}
-	return r.offerMappedWrites()
-}
-
 func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
-	if err := r.prepareSnapshot(); err != nil {
+	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
+		return client.Snapshot{}, err
+	}
+	if err := r.offerMappedWrites(); err != nil {
 		return client.Snapshot{}, err
 	}
 	options.UID = r.caller.Uid

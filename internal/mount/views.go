@@ -102,7 +102,8 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 		r.enterFixed(at, source{attr, &view{attr: attr}}, out)
 		return fuse.OK, true
 	} else if dir == nil {
-		return fuse.OK, false
+		status = r.checkPlace()
+		return status, !status.Ok()
 	}
 	if dir.task == nil {
 		entry, found := r.tasks.source(dir.attr.UID, cmp.Or(r.table.Parent(at.Dir), at.Dir), at)

@@ -64,9 +64,6 @@ func (r *Router) end(a *attempt, answered bool) {
 	a.cancel()
 	r.mu.Lock()
 	delete(r.attempts, a.number)
-	if answered && !a.patient {
-		r.noteDelay(time.Since(a.began))
-	}
 	r.mu.Unlock()
 	if answered {
 		r.confirm(a.route)
@@ -109,7 +106,7 @@ func (r *Router) watch() {
 			a.cancel()
 			continue
 		}
-		probe := !probed[route.hop()] && a.suspects(now, waited-r.Node.FirstCall(), node, r.expectedDelay(ServesHeartbeat(a.ctx)))
+		probe := !probed[route.hop()] && a.suspects(now, waited-r.Node.FirstCall(), node, r.rush())
 		if !node.probed && !probe || !allowed[route] && !r.mayProbeSilent(route) {
 			continue
 		}

@@ -36,8 +36,7 @@ func (p *Pool) sources(v *view, version *pb.Version) []source {
 	}
 	var working, doubtful []source
 	for i := range uint64(len(members)) {
-		store := members[(start+i)%uint64(len(members))]
-		if failedAsProxy := store == p.formerProxy && now.Sub(p.proxyFailed) < suspectFor; p.working(v, store, now) && !failedAsProxy {
+		if store := members[(start+i)%uint64(len(members))]; p.working(v, store, now) {
 			working = append(working, source{store: store})
 		} else {
 			doubtful = append(doubtful, source{store: store})

@@ -65,8 +65,6 @@ type Change struct {
 	Rewrites, Renews bool
 	// Reach is the host's to raise, to that of its furthest edit.
 	Reach Reach
-	// MorePatches is the host's to count. See pb.FileChange.
-	MorePatches int32
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
 
@@ -184,7 +182,7 @@ func (ch *Change) encode() *pb.FileChange {
 	file := &pb.FileChange{
 		Ino: uint64(ch.Inode.Ino()), Base: ch.Inode.Record().Generation + uint64(len(ch.earlier())),
 		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, GapEnd: ch.GapEnd, Rewrites: ch.Rewrites, KeepsAbandoned: !ch.Renews,
-		Amends: ch.Reach == Amends, MorePatches: ch.MorePatches,
+		Amends: ch.Reach == Adds || ch.Reach == Patches, Patches: ch.Reach == Patches,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)
@@ -201,8 +199,9 @@ func (ch *Change) encode() *pb.FileChange {
 // Reach is how far a handle has gone in changing the contents that it found. It is 0 if that is not told.
 type Reach uint8
 
-// See pb.FileChange.
+// The first two amend a file. See pb.FileChange.
 const (
-	Amends Reach = iota + 1
+	Adds Reach = iota + 1
+	Patches
 	Writes
 )

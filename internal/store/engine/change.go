@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -207,12 +206,11 @@ func (c *change) drop(id ID, l *layout) {
 	c.e.drops++
 }
 
-// noteDamage marks those of the versions that still have the extents that were found damaged,
-// and returns how many were not marked before.
-func (e *Engine) noteDamage(found map[ID][]extent) (int, error) {
+// noteDamage marks versions as damaged, and returns how many were not marked before.
+func (e *Engine) noteDamage(ids ...ID) (int, error) {
 	count := 0
-	err := e.updateEach(slices.Collect(maps.Keys(found)), func(c *change, id ID, l *layout) {
-		if l.marks&markDamaged == 0 && slices.Equal(l.extents, found[id]) {
+	err := e.updateEach(ids, func(c *change, id ID, l *layout) {
+		if l.marks&markDamaged == 0 {
 			l.marks |= markDamaged
 			c.set(versionKey(id), l.appendTo(nil))
 			count++

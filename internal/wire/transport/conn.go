@@ -63,8 +63,6 @@ type header struct {
 	method        uint16
 	call, cluster uint64
 	message, bulk int // Lengths.
-
-	spare *spareTurn // In which the server reads the frame. It is not sent.
 }
 
 func (h header) encode(to []byte) []byte {

@@ -74,11 +74,10 @@ type Network struct {
 	onHangup   atomic.Pointer[func(address string)]
 	lookupHost func(ctx context.Context, host string) ([]string, error)
 
-	mu        sync.Mutex
-	links     map[peer]*link
-	begun     uint64             // Counts the calls.
-	lookups   map[string]*lookup // By host.
-	overdueAt time.Time          // When a heartbeat last was, or zero if none has a connection of its own.
+	mu      sync.Mutex
+	links   map[peer]*link
+	begun   uint64             // Counts the calls.
+	lookups map[string]*lookup // By host.
 }
 
 var _ interface {
@@ -87,7 +86,6 @@ var _ interface {
 	wire.Consulter
 	wire.HangupReporter
 	wire.Broadcaster
-	wire.LoadReporter
 } = (*Network)(nil)
 
 type peer struct {

@@ -25,11 +25,8 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
 	"fix-emptied-pass-is-forgotten",
-	"move-changes-an-old-snapshots-verdict",
-	"retried-frame-directory-mixes-a-whole-take",
-	"frame-that-is-put-back-is-mixed",
-	"denoised-first-take-is-mixed",
-	"clone-in-a-removed-shots-place-forgets-its-pass",
+	"fix-stamped-headers-hide-half-a-take",
+	"user-frames-overwritten-in-place-mix-nothing",
 	"user-whole-second-take-stays-mixed",
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -62,32 +61,12 @@ func (r *repeat) judge(ctx context.Context) error {
 		r.saved = r.saved || r.partOf(dir) != nil && !compare.SameAccess(was, now)
 	}
 	// Two repeats make different copies, so a name on a shard with one may have led to a shard that has the other.
-	// That is no matter if both are whole, and the name is still there.
-	named, came := map[string]bool{}, map[string]bool{}
-	err := r.Came(ctx, func(e compare.Edge) error {
-		if r.partOf(e.Ino) != nil {
-			came[e.Path] = true
-		}
-		if ofDir, ofInode := r.partOf(e.Dir), r.partOf(e.Ino); ofDir != nil && ofInode != nil && ofDir.Restore != ofInode.Restore {
-			named[e.Path] = true
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	err = r.Gone(ctx, func(e compare.Edge) error {
-		r.tied = r.tied || r.partOf(e.Dir).GetRestore() != r.partOf(e.Ino).GetRestore() && !named[e.Path]
+	err := r.Gone(ctx, func(e compare.Edge) error {
+		r.tied = r.tied || r.partOf(e.Dir).GetRestore() != r.partOf(e.Ino).GetRestore()
 		if e.IsDir() {
 			r.dirs[e.Path] = e
 		}
-		if part := r.partOf(e.Dir); r.saved || came[e.Path] || part == nil || part.Restore != r.partOf(e.Ino).GetRestore() {
-			return nil
-		}
-		// The rollback had brought this name back. If its directory is still there, somebody has removed it since.
-		_, stays, err := r.New.Locate(ctx, e.Dir)
-		r.saved = stays || came[e.Path[:max(0, strings.LastIndex(e.Path, "/"))]]
-		return err
+		return nil
 	})
 	if err != nil {
 		return err
