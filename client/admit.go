@@ -59,6 +59,7 @@ func (a *admission) await(ctx context.Context, conditions []condition) error {
 		if a.write.WriteBack && errors.Is(err, syscall.ENFILE) {
 			// Its bytes were accepted long ago, and it may be other machines that have taken the credential's share of leases.
 			a.forgetPlace()
+			a.giveSpaceBack()
 			a.pause(ctx, &a.leaseBackoff)
 			err = interrupted(ctx)
 		} else if a.write.WriteBack && errors.Is(err, syscall.EBUSY) {
@@ -75,13 +76,20 @@ func (a *admission) await(ctx context.Context, conditions []condition) error {
 }
 
 // countWaiting keeps the space that a write has been granted while it waits for other things.
-// A write-back keeps none, since it may wait for a lease without end.
 func (a *admission) countWaiting(more int) {
 	if a.write.WriteBack {
 		a.file.inode.writeBacks += more
-	} else if a.soughtSpace != nil {
+	}
+	if a.soughtSpace != nil {
 		a.soughtSpace.credit.returning += more
 	}
+}
+
+// giveSpaceBack precedes a wait that may have no end.
+func (a *admission) giveSpaceBack() {
+	a.countWaiting(-1)
+	a.soughtSpace = nil
+	a.countWaiting(1)
 }
 
 func (a *admission) forgetPlace() { a.passedBacklog, a.quotaWait, a.placed = false, quotaWait{}, false }
@@ -109,7 +117,7 @@ func (a *admission) lease(ctx context.Context) (met bool, err error) {
 		return false, err
 	case n.Record().Voided > f.opened:
 		return false, errVoided
-	case !a.passedBacklog && !s.log.HasRoom(n, f, a.write.More), s.log.StepIsFull(f):
+	case !a.passedBacklog && !c.overdrawsLocked(s, a.write, 0) && !s.log.HasRoom(n, f, a.write.More), s.log.StepIsFull(f):
 		// Whoever has passed waits for no backlog again, with a lease that another client may want.
 		// But any number have passed at once, and a shard refuses a step that is too heavy.
 		return false, c.await(ctx, c.changed.next())
@@ -192,7 +200,7 @@ func (a *admission) space(context.Context) (met bool, err error) {
 	if begun && !c.coversLocked(s, pb.ReserveRequest_NEW, a.footprint) {
 		s.log.FindEnd(n) // The calls that follow must not take the space that is kept for one that has begun.
 	}
-	if w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, a.footprint) {
+	if w.WriteBack && n.fenced > 0 || c.overdrawsLocked(s, w, a.footprint) || c.coversLocked(s, need, a.footprint) {
 		return true, nil
 	}
 	return false, ErrNeedsRoom
@@ -212,7 +220,7 @@ func (a *admission) need() (_ pb.ReserveRequest_Need, begun bool) {
 func (a *admission) seekSpace(ctx context.Context) error {
 	c, s, wait := a.file.client, a.session, &a.spaceWait
 	need, begun := a.need()
-	if s.ended || c.coversLocked(s, need, a.footprint) {
+	if s.ended || c.overdrawsLocked(s, a.write, a.footprint) || c.coversLocked(s, need, a.footprint) {
 		return nil
 	}
 	if wait.patience = roomPatience; need == pb.ReserveRequest_BEGUN {

@@ -111,6 +111,7 @@ type Client struct {
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
 	witness  witness
+	asides   asides
 	limited  atomic.Bool // The cluster has had a quota.
 	// splitWrites is how many the session's log has, so that Returned need not take mu. It changes under mu.
 	splitWrites atomic.Int64
@@ -135,6 +136,7 @@ type Client struct {
 	waiters   waiters
 
 	allowance uint64 // From the last heartbeat, for the next session.
+	freeShare uint64 // The free space, divided among all sessions.
 
 	spaceKnown signal // A heartbeat has set space.
 
@@ -159,7 +161,11 @@ type Client struct {
 
 // Connect finds the cluster and opens a session. The context bounds only that.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	return connect(ctx, config, beginning{openDisk: diskcache.Open}, func(c *Client) error { return c.openFirstSession(ctx) })
+	return connect(ctx, config, beginning{openDisk: diskcache.Open}, func(c *Client) error {
+		err := c.openFirstSession(ctx)
+		c.asides.firstEra = c.Era()
+		return err
+	})
 }
 
 // beginning is what differs between a new client and one that takes over.

@@ -44,6 +44,7 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 	resume(reply.GetOutcomes(), err)
 	overlapped := c.noteAnswer(commit, sent)
 	if err == nil && !s.ended {
+		s.overdraft.limit, s.overdraft.moved = 0, time.Now()
 		c.counters.Steps += uint64(len(reply.Outcomes))
 		err = s.log.Answered(commit, reply.Outcomes, func(e *writelog.Entry, step *pb.Step, outcome *pb.Outcome) error {
 			if e.Operation != nil {

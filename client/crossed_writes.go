@@ -13,12 +13,15 @@ import (
 // another lease. Clients can thus wait for each other in a ring. Each tells the shard which leases it awaits, directly or through
 // their holders, and one that finds a lease of its own among those is in such a ring. No outage looks like that.
 //
-// Its fills then go on without the lease, but only while the write waits for its source. Their pages are
+// Its fills then go on without the lease, but only while the write waits for that file. Their pages are
 // dropped before the write gets its next answer, or the program could go on to write to them.
 
 const (
 	// askRingEvery takes the place of askRecallEvery while a write keeps a lease from another client.
 	askRingEvery = 20 * time.Millisecond
+	// ringPatience is how long a lease must have been awaited before an unseen write is taken to need the file.
+	// Writes that only look like a ring have ended by then, and the shards have forgotten what their clients awaited.
+	ringPatience = 1500 * time.Millisecond
 	// sourcePause is how often a fill in a ring looks whether the write waits for it.
 	sourcePause = 2 * time.Millisecond
 	// sourceDropLimit ends the wait for a page that another thread has written to. Its write-back needs the lease.
@@ -46,14 +49,14 @@ func (c *Client) tellAwaitedLocked(s *session, awaited *inode) {
 	}
 }
 
-// ringLocked reports whether a file's holder waits for a write of this client, and whether that waits for its source.
+// ringLocked reports whether a file's holder waits for a write of this client, and whether that waits for the file's pages.
 func (c *Client) ringLocked(n *inode) (isRing, awaitsSource bool) {
 	if n.lease.state != acquiring || len(n.lease.holderAwaits) == 0 {
 		return false, false
 	}
 	for _, kept := range c.session.keptFromOthers() {
 		if slices.Contains(n.lease.holderAwaits, kept.node.Ino) {
-			isRing, awaitsSource = true, awaitsSource || c.session.log.AwaitsSource(kept)
+			isRing, awaitsSource = true, awaitsSource || c.session.log.AwaitsSource(kept, n, time.Since(n.lease.asked) >= ringPatience)
 		}
 	}
 	return isRing, awaitsSource

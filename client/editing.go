@@ -18,7 +18,7 @@ type editing struct {
 	left       []span                 // The bytes that it has neither written nor cut off, in order.
 	found      uint64                 // The size at its first edit.
 	replaced   uint64                 // How many of those bytes are not left.
-	mayFill    bool                   // What it found may have had gaps, so only by replacing all is it known to replace any.
+	unfinished bool                   // What it found had a gap, or a writer that died.
 	mayRewrite bool                   // What it found was closed, and it has yet to be counted.
 	isFrame    func(name string) bool // See KnowFrames. It may be nil.
 }
@@ -37,13 +37,18 @@ func (e *editing) exceedsAmendment(bytes uint64) bool { return bytes > min(e.fou
 
 // reach takes the size that the file has now.
 func (e *editing) reach(size uint64) writelog.Reach {
-	switch {
-	case e.found == 0 || e.exceedsAmendment(e.replaced+size-min(size, e.found)):
+	if e.found == 0 || e.exceedsAmendment(e.replaced+size-min(size, e.found)) {
 		return writelog.Writes
-	case e.replaced > 0 && !e.mayFill:
-		return writelog.Patches
 	}
-	return writelog.Adds
+	return writelog.Amends
+}
+
+// patches returns 1 if the handle has so far overwritten a part of a finished file.
+func (e *editing) patches() int32 {
+	if !e.mayRewrite || e.unfinished || e.replaced == 0 {
+		return 0
+	}
+	return 1
 }
 
 // replace takes the bytes [from, to) out of those that are left, and reports whether they were the last.
@@ -82,8 +87,10 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	e, n, first := &f.editing, f.inode, f.writes == 0 && !f.created
 	if first && was > 0 {
 		e.left, e.mayRewrite = []span{{0, was}}, !n.unclosed
-		e.found, e.replaced, e.mayFill = was, 0, n.Record().GetGapEnd() > 0 || n.Record().GetSize() != was
+		record := n.Record()
+		e.found, e.replaced, e.unfinished = was, 0, record.GetAbandoned() || record.GetGapEnd() > 0 && record.GetAllocated() < was
 	}
+	counted := e.patches()
 	size := max(was, what.to)
 	if what.truncates {
 		size, what.to = what.from, math.MaxUint64
@@ -98,6 +105,7 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites && told, ch.Renews || renews || !told
 	if told {
 		ch.Reach = max(ch.Reach, e.reach(size))
+		ch.MorePatches += e.patches() - counted
 	} else {
 		ch.Reach = writelog.Writes
 	}

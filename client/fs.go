@@ -107,9 +107,9 @@ func (f *FS) resolve(ctx context.Context, p string) (Attr, error) {
 	return f.client.Lookup(ctx, at)
 }
 
-// Resolve returns what a path leads to, for the calls of Client.
+// Resolve returns what a path leads to, for the calls of Client. Unlike Stat it relies on no clock, since a change may follow.
 func (f *FS) Resolve(ctx context.Context, p string) (Node, error) {
-	attr, err := f.Stat(ctx, p)
+	attr, err := f.Stat(f.forChange(ctx), p)
 	return attr.Node, err
 }
 
@@ -121,9 +121,7 @@ func (f *FS) Stat(ctx context.Context, p string) (attr Attr, err error) {
 
 // Open opens a regular file, with the flags of OpenOptions.
 func (f *FS) Open(ctx context.Context, p string, flags int, perm uint32) (file *File, err error) {
-	if flags&(syscall.O_ACCMODE|os.O_CREATE|os.O_TRUNC) != 0 {
-		ctx = f.forChange(ctx)
-	}
+	ctx = f.forChange(ctx) // Even a reader can take a lock, or change the file's node.
 	err = f.at(ctx, "open", p, syscall.EISDIR, func(at Place) (err error) {
 		file, err = f.client.Open(ctx, at, OpenOptions{Flags: flags, Mode: perm})
 		return err
@@ -252,7 +250,7 @@ func (f *FS) RemoveAll(ctx context.Context, p string) error {
 	if path.Clean("/"+p) == "/" {
 		return &fs.PathError{Op: "remove", Path: p, Err: syscall.EBUSY}
 	}
-	attr, err := f.Stat(ctx, p)
+	attr, err := f.Stat(f.forChange(ctx), p)
 	if err == nil && attr.Node.ReadOnly() {
 		return &fs.PathError{Op: "remove", Path: p, Err: syscall.EROFS}
 	}
@@ -269,7 +267,7 @@ func (f *FS) removeTree(ctx context.Context, p string, isDir bool) error {
 	if !isDir {
 		return f.Unlink(ctx, p)
 	}
-	entries, err := f.ReadDir(ctx, p)
+	entries, err := f.ReadDir(f.forChange(ctx), p)
 	if err != nil {
 		return err
 	}
@@ -300,6 +298,11 @@ func (f *FS) Link(ctx context.Context, existing, p string) error {
 		at, err := f.place(ctx, p, syscall.EEXIST)
 		if err == nil {
 			_, err = f.client.Link(ctx, source.Node, at)
+		}
+		if errors.Is(err, syscall.ENOENT) {
+			if now, failure := f.resolve(ctx, existing); failure == nil && now.Node != source.Node {
+				return syscall.ESTALE // It was replaced meanwhile.
+			}
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -18,20 +19,21 @@ import (
 //
 // The error is EACCES if the credential's subtrees hide a part of the long way.
 func (c *Client) Guards(ctx context.Context, dir Node, snapshot Snapshot) (guards []Attr, _ error) {
-	if snapshot.Dir == dir.Ino {
+	if snapshot.Dir == dir.Ino && snapshot.Forerunner == 0 {
 		return nil, nil
 	}
 	passed := map[uint64]Attr{}
 	if err := c.climb(ctx, Node{Ino: dir.Ino}, 0, func(attr Attr) { passed[attr.Node.Ino] = attr }); err != nil {
 		return nil, err
 	}
+	shown := cmp.Or(snapshot.Forerunner, dir.Ino)
 	note := func(attr Attr) {
 		now, above := passed[attr.Node.Ino]
-		if attr.Node.Ino != dir.Ino && (!above || now.Access() != attr.Access()) {
+		if attr.Node.Ino != shown && (!above || now.Access() != attr.Access()) {
 			guards = append(guards, attr)
 		}
 	}
-	err := c.climb(ctx, Node{Snapshot: snapshot.Sequence, Ino: dir.Ino}, snapshot.Dir, note)
+	err := c.climb(ctx, Node{Snapshot: snapshot.Sequence, Ino: shown}, snapshot.Dir, note)
 	if _, above := passed[snapshot.Dir]; err == nil && !above {
 		err = c.climb(ctx, Node{Ino: snapshot.Dir}, 0, note)
 	}

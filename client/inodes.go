@@ -78,8 +78,8 @@ func (c *Client) attr(n *inode) Attr {
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: version.era + r.Generation, Writing: c.isUnfinished(n), Expires: n.Expiry(),
 		ACL: ACL(r.AccessAcl), version: version,
-		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, WrittenIndex: r.WrittenIndex, removals: Removals{r.Removals, r.RemovedIndex},
-		amendments: Amendments{r.WrittenMtime, r.PatchedIndex},
+		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, WrittenIndex: r.WrittenIndex, removals: Removals{r.Removals, r.RemovedIndex, r.RemovedTime, r.PreviousMtime},
+		amendments: Amendments{r.WrittenMtime, r.Patches, r.UnpatchedSize, r.PatchedIndex},
 	}
 	for _, ch := range n.changes {
 		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)

@@ -39,7 +39,6 @@ type lease struct {
 	watched        *error   // The failure of the request for which watchHolderLocked runs.
 	holderIsSilent bool     // So the shard has said, of the client for which the latest request waits.
 	holderAwaits   []uint64 // Likewise. See pb.RecallReply.
-	holderMayMap   bool     // Likewise.
 
 	receiving []Reservation // Those with which it was asked for.
 
@@ -95,6 +94,14 @@ func (c *Client) AwaitsOtherWriter(ctx context.Context, node Node) bool {
 	return false
 }
 
+// HasOtherWriter reports whether another client had a file's write lease, when this one last heard.
+func (c *Client) HasOtherWriter(node Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.tree.Known(node.id())
+	return n != nil && c.hasOtherWriterLocked(n)
+}
+
 func (c *Client) hasOtherWriterLocked(n *inode) bool {
 	return n.Record().Writer != 0 && n.Record().Writer != uint64(c.session.id)
 }
@@ -126,7 +133,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	header := c.header(shard, s)
 	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
-	request.Receiving, request.Mappable = encodeReservations(n.lease.receiving), len(n.mappers) > 0
+	request.Receiving = encodeReservations(n.lease.receiving)
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 

@@ -31,6 +31,8 @@ const (
 	// reclaimLimit gives the lease up in spite of pages, long before the shard would fence this client for
 	// keeping it. It counts only the time that the shard does.
 	reclaimLimit = 10 * time.Second
+	// slowReclaimLimit is how long a reclaim blames its link. The log needs the rest of the time that the shard allows for that.
+	slowReclaimLimit = 10 * time.Minute
 )
 
 // ErrGaveWay says that a fill has done nothing, and may begin again.
@@ -49,8 +51,9 @@ type lentPages struct {
 // reclaim is the effort to get them back, before one lease is given up.
 type reclaim struct {
 	running bool
-	closed  bool // Fills wait for the next lease.
-	waived  bool // The lease goes in spite of pages.
+	began   time.Time // Zero unless it is running.
+	closed  bool      // Fills wait for the next lease.
+	waived  bool      // The lease goes in spite of pages.
 }
 
 // OnReclaim names a function that writes back a file's mapped pages, and drops them. It must not wait for the
@@ -63,9 +66,9 @@ func (c *Client) OnReclaim(drop func(context.Context, Node)) {
 
 // Mapper has what BeginFill may ask about its program, once it has had to wait. Either function may be nil.
 type Mapper struct {
-	// IsWritable reports whether it has a writable mapping of the file. The fill then waits for a
-	// silent holder that could have one too, since such programs tend to write to the same pages.
-	IsWritable func() bool
+	// IsWritable reports whether any program may have a writable mapping of the file. The fill
+	// then waits for a silent holder too, whoever has asked for it, since mappings share their pages.
+	IsWritable func(byMappableHandle bool) bool
 	// HasEnded ends a mappable handle's wait for a reservation. It is for a program whose end the context does not show.
 	HasEnded func() bool
 }
@@ -157,9 +160,9 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct
 		switch l := &n.lease; {
 		case c.session.ended:
 			_, err = c.admitLocked(ctx)
-		case l.state == acquiring && l.holderIsSilent && l.holderMayMap && f.mappable && look != nil:
+		case l.state == acquiring && l.holderIsSilent && look != nil && f.mayOnlyReadLocked():
 			c.mu.Unlock()
-			isWritable, look = look(), nil
+			isWritable, look = look(f.mappable), nil
 			c.mu.Lock()
 		case l.state == held && time.Since(began) >= gatePatience,
 			l.state == acquiring && l.holderIsSilent && !isWritable && f.mayOnlyReadLocked():
@@ -183,20 +186,11 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct
 
 // awaitLeaseUntilLocked is awaitLeaseLocked that also ends, with no error, at a deadline that is not zero or when a channel is closed.
 func (f *File) awaitLeaseUntilLocked(ctx context.Context, deadline time.Time, end <-chan struct{}) error {
-	waiting, cancel := context.WithCancel(ctx)
+	waiting, cancel := until(ctx, end)
 	defer cancel()
-	var late <-chan time.Time
 	if !deadline.IsZero() {
-		late = time.After(time.Until(deadline))
+		defer time.AfterFunc(time.Until(deadline), cancel).Stop()
 	}
-	go func() {
-		defer cancel()
-		select {
-		case <-late:
-		case <-end:
-		case <-waiting.Done():
-		}
-	}()
 	err := f.client.awaitLeaseLocked(waiting, f.client.session, f.inode)
 	if waiting.Err() != nil {
 		return interrupted(ctx)
@@ -252,7 +246,6 @@ func (c *Client) noteHolderLocked(s *session, n *inode, request *error) {
 	c.mu.Lock()
 	if n.lease.failure == request {
 		n.lease.holderIsSilent, n.lease.holderAwaits = reply.GetHolderIsSilent(), reply.GetHolderAwaits()
-		n.lease.holderMayMap = reply.GetHolderMayMap()
 		n.changed.raise()
 	}
 }
@@ -308,7 +301,7 @@ func (c *Client) hasPagesBackLocked(n *inode) bool {
 	case !n.lent.any || r.waived:
 		return true
 	}
-	r.running = true
+	r.running, r.began = true, time.Now()
 	s := c.session
 	ctx, cancel := context.WithCancel(s.ctx)
 	c.spawn(func() {
@@ -325,6 +318,11 @@ func (c *Client) hasPagesBackLocked(n *inode) bool {
 		}
 	})
 	return false
+}
+
+// awaitsWriteBacks reports whether a reclaim could be held up by a slow link.
+func (n *inode) awaitsWriteBacks() bool {
+	return n.writeBacks > 0 && time.Since(n.lease.reclaim.began) < slowReclaimLimit
 }
 
 // reclaimPages takes Client.mu. The lease stays meanwhile, unless the session ends.
@@ -345,6 +343,7 @@ func (c *Client) reclaimPages(ctx context.Context, s *session, n *inode) {
 	}
 	if !s.ended {
 		n.lease.reclaim.running, n.lease.reclaim.waived = false, n.lease.reclaim.waived || ctx.Err() != nil
+		n.lease.reclaim.began = time.Time{}
 		c.reviewLocked(n)
 		n.changed.raise()
 	}

@@ -45,6 +45,12 @@ func (c *Client) List(ctx context.Context, dir Node, after string, limit int, at
 		}
 		page, err = c.list(ctx, dir, after, limit, attrs)
 	}
+	if err == nil {
+		for _, entry := range page.Entries {
+			c.noteFound(entry.Name, entry.Node)
+		}
+		err = c.refuseIfSetAside(ctx, dir, false)
+	}
 	if err == nil && attrs {
 		err = c.fillAttrs(ctx, page.Entries)
 	}

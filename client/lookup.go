@@ -60,8 +60,11 @@ func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
 	case at.Dir.SnapDir:
 		return c.lookupSnapshot(ctx, at)
 	}
-	err = c.lookup(ctx, at, intent{Use: func(n *inode) { attr = c.attr(n) }})
-	return attr, err
+	if err = c.lookup(ctx, at, intent{Use: func(n *inode) { attr = c.attr(n) }}); err != nil {
+		return attr, err
+	}
+	c.noteFound(at.Name, attr.Node)
+	return attr, c.refuseIfSetAside(ctx, at.Dir, false)
 }
 
 // lookupSnapDir needs only the directory's mode and owner to be the latest.

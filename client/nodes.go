@@ -89,10 +89,12 @@ type Attr struct {
 	amendments Amendments
 }
 
-// Amendments tells of the small changes, such as to a header, that a file has had since its WrittenIndex.
+// Amendments tells of the changes that have left a part of a file as it was.
 type Amendments struct {
-	WrittenMtime int64  // Its mtime before them, or 0 if there were none.
-	PatchedIndex uint64 // Places the last that replaced any bytes among the shard's values of WrittenIndex, or is 0.
+	WrittenMtime  int64  // Its mtime before the small ones since its WrittenIndex, such as to a header, or 0 if there were none.
+	Patches       uint32 `json:",omitzero"` // How many handles have overwritten a part of it since it was last rewritten.
+	UnpatchedSize uint64 `json:",omitzero"` // Before the first of those.
+	PatchedIndex  uint64 // Places the last of those among the shard's values of WrittenIndex, or is 0.
 }
 
 // Amendments is zero for those that were made before format level 3.
@@ -102,6 +104,9 @@ func (a Attr) Amendments() Amendments { return a.amendments }
 type Removals struct {
 	Count uint32 // It takes in their rewrites.
 	Index uint64 // Places the last removal among the shard's values of WrittenIndex. It is 0 if that is unknown.
+	Time  int64  // Of the last removal, if that was of a directory or of another shard's file, and otherwise 0.
+	// Previous is when the last contents under its name were written, however they went, or 0 if that is unknown.
+	Previous int64
 }
 
 // Removals is zero for a file that got its name before format level 3. ReplacedSize counts those files too.

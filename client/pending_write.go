@@ -28,7 +28,8 @@ type PendingWrite struct {
 	copies    [][]byte // Of the data, or nil if the log is to copy it.
 
 	arrived, ended bool
-	offset         uint64 // Where the data has gone.
+	countedIn      *session // Where a write-back has arrived.
+	offset         uint64   // Where the data has gone.
 }
 
 // BeginWrite takes a write of up to MaxWholeWrite bytes. Try must follow, and at last End.
@@ -72,10 +73,13 @@ func (p *PendingWrite) arriveLocked(ctx context.Context) error {
 	f, w := p.admission.file, &p.write
 	if p.arrived = true; !w.WriteBack { // A write-back may come between two pieces of a write().
 		f.client.session.log.PieceArrived(p.piece)
+	} else {
+		p.countedIn = f.client.session
+		f.client.countWriteBacksLocked(p.countedIn, 1)
 	}
 	defer p.admission.countWaiting(1)
 	f.awaitTurnLocked(ctx, w.Caller, f.beginsSaveLocked() && !w.WriteBack)
-	return f.yieldLocked(ctx, len(w.Data))
+	return f.yieldLocked(ctx, w)
 }
 
 // logLocked follows the write's admission.
@@ -124,7 +128,15 @@ func (p *PendingWrite) SeekRoom(ctx context.Context, holdsUpWriteBack bool) erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p.admission.holdsUpWriteBack = holdsUpWriteBack
-	return p.admission.seekSpace(ctx)
+	if !p.write.WriteBack {
+		return p.admission.seekSpace(ctx)
+	}
+	seeking, cancel := until(ctx, p.admission.session.overdraft.granted.next())
+	defer cancel()
+	if err := p.admission.seekSpace(seeking); seeking.Err() == nil {
+		return err
+	}
+	return interrupted(ctx)
 }
 
 // isRefusal reports whether a write has failed by itself, so that its handle and the write-backs go on.
@@ -172,6 +184,9 @@ func (p *PendingWrite) End(err error) (offset int64, _ error) {
 func (p *PendingWrite) endLocked(err error) error {
 	f, w := p.admission.file, &p.write
 	p.ended = true
+	if p.countedIn != nil {
+		f.client.countWriteBacksLocked(p.countedIn, -1)
+	}
 	p.admission.countWaiting(-1)
 	switch {
 	case errors.Is(err, ErrOtherBasis):

@@ -33,7 +33,8 @@ type pins struct {
 }
 
 type heldPin struct {
-	dir      uint64
+	dir      uint64 // It is 0 for a draft, which no task may choose.
+	draftOf  uint64
 	users    int
 	lastUsed time.Time
 }
@@ -99,7 +100,7 @@ func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uin
 		if c.pins.sending {
 			err = c.await(ctx, c.pins.sent.next())
 		} else {
-			err = c.sendPinsLocked(ctx, s, choice)
+			_, err = c.sendPinsLocked(ctx, s, choice)
 		}
 		if err != nil {
 			return 0, nil, err
@@ -137,12 +138,12 @@ func (p *pins) dropIdle(test func(sequence uint64, pin *heldPin) bool) {
 }
 
 // sendPinsLocked tells the timeline what the client holds, and takes one more pin unless take is nil. No other request may be under way.
-func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinChoice) error {
+func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinChoice) (taken uint64, _ error) {
 	p := &c.pins
 	if take != nil { // No later task will choose an outdated pin, and none that only lingers may keep this one out.
 		full := len(p.bySequence) >= wire.MaxSessionPins
 		p.dropIdle(func(sequence uint64, pin *heldPin) bool {
-			return full || pin.dir == take.Dir && sequence != take.Unchanged
+			return full || !take.Draft && pin.dir == take.Dir && sequence != take.Unchanged
 		})
 	}
 	p.number++
@@ -161,19 +162,19 @@ func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinCho
 	p.sent.raise()
 	if wire.Is(err, pb.Failure_FENCED) {
 		c.loseLocked(s, err)
-		return nil
+		return 0, nil
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	p.holder = s
 	maps.DeleteFunc(p.bySequence, func(sequence uint64, _ *heldPin) bool { return !slices.Contains(holds.Sequences, sequence) })
 	if holds.Errno != 0 {
-		return syscall.Errno(holds.Errno)
+		return 0, syscall.Errno(holds.Errno)
 	}
 	if holds.Taken != 0 && p.bySequence[holds.Taken] == nil {
 		p.bySequence[holds.Taken] = &heldPin{dir: take.GetDir(), lastUsed: time.Now()}
 	}
-	return nil
+	return holds.Taken, nil
 }
 
 // tendPins lets go of idle pins, and has each new session take the others over. It ends when none is left, and takes Client.mu.
@@ -184,7 +185,7 @@ func (c *Client) tendPins() {
 			return time.Since(pin.lastUsed) >= PinLinger || p.chosen(&pb.PinChoice{Dir: pin.dir, Position: sequence}) != 0
 		})
 		if s := c.session; !p.sending && !s.ended && (p.untold || p.holder != s) {
-			_ = c.sendPinsLocked(s.ctx, s, nil) // After a failure the list stays untold.
+			_, _ = c.sendPinsLocked(s.ctx, s, nil) // After a failure the list stays untold.
 		}
 		p.tending = p.sending || p.untold || len(p.bySequence) > 0
 		tending = p.tending

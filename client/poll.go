@@ -147,10 +147,7 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 		if request.Open = append(request.Open, ino); n.standsByMark() || n.lease.state != unleased {
 			request.Unfinished = append(request.Unfinished, ino)
 		}
-		if len(n.mappers) > 0 && n.lease.state != unleased {
-			request.Mappable = append(request.Mappable, ino)
-		}
-		owes = owes || n.lease.state == releasing || n.lease.announcing > 0
+		owes = owes || n.lease.state == releasing || n.lease.announcing > 0 || n.awaitsWriteBacks()
 	}
 	// Another machine may be using up the budget, and must not get this one fenced by that.
 	request.Sending = owes && (c.stores.Sending() || c.stores.AwaitsBase() || c.router.Node.TurnedAwayWithin(2*wire.LongPoll))

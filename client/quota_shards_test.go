@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -90,5 +91,37 @@ func TestThreadsOnSeveralShardsStopExactlyAtAQuotaOnNames(t *testing.T) {
 			}
 			w.uses(shot, 0, limit)
 		}
+	})
+}
+
+func TestLargeFilesThatAreMovedInAtOnceDoNotPassAQuota(t *testing.T) {
+	run(t, func(w *world) {
+		const size = 1 << 30
+		caches, shot := w.twoShards()
+		var moves []func() error
+		for i, mount := range []*client.Client{w.a, w.b} {
+			from, to := fmt.Sprint(caches, "/", i), fmt.Sprint(shot, "/", i)
+			w.ok(errors.Join(mount.FS().WriteFile(w.ctx, from, nil), mount.FS().SetAttr(w.ctx, from, client.AttrChange{Size: new(uint64(size))})))
+			moves = append(moves, func() error { return mount.FS().Rename(w.ctx, from, to, 0) })
+		}
+		w.limit(shot, size, 0)
+		time.Sleep(time.Minute)                                   // The files are committed, and their leases given up.
+		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) { // Each is judged before any is carried out.
+			if call.Request.Method == wire.Prepare.ID {
+				late := make(chan struct{})
+				time.AfterFunc(20*time.Millisecond, func() { close(late) })
+				fate.HoldRequest = late
+			}
+			return fate
+		})
+		for i, move := range moves {
+			moves[i] = background(move)
+		}
+		for _, move := range moves {
+			if err := move(); err != nil {
+				w.fails(err, syscall.EDQUOT)
+			}
+		}
+		w.uses(shot, size, 1)
 	})
 }

@@ -27,6 +27,9 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 	var absence stores.Absence
 	for retry := false; ; retry = true {
 		plan, err := f.plan(ctx, uint64(offset), len(p), retry)
+		if err == nil {
+			err = f.refuseIfSetAside(ctx)
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"fmt"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -119,9 +118,12 @@ func TestR17AFileOpenedUnderALeaseOutlivesItsName(t *testing.T) {
 		w.assets("assets", 1)()
 		time.Sleep(3 * wire.LongPoll) // That read's pin ends.
 		w.stat(w.a, "assets/0")
+		at := client.Place{Dir: w.ref("assets"), Name: "0"}
 		w.deafen("a")
 		var f *client.File
-		w.equal("reads for the open", w.cost(func() { f = w.open(w.a, "assets/0", os.O_RDONLY) }).MetaReads, 0)
+		var err error
+		w.equal("reads for the open", w.cost(func() { f, err = w.a.Open(w.ctx, at, client.OpenOptions{}) }).MetaReads, 0)
+		w.ok(err)
 		w.ok(w.b.FS().Unlink(w.ctx, "assets/0"))
 		time.Sleep(25 * time.Second)
 		w.equal("the orphan exists", w.a.Exists(w.ctx, f.Node()), true)

@@ -41,7 +41,8 @@ type session struct {
 
 	log *writelog.Log // Never nil. It ends with the session.
 
-	credit credit
+	credit    credit
+	overdraft overdraft
 
 	nextClaim uint64
 	claims    []uint64      // Of the requests for leases that are in flight.
@@ -113,7 +114,7 @@ func (c *Client) newSessionLocked(reply *pb.OpenSessionReply, nonce uint64, star
 	s.versions.Session, s.versions.Pass = s.id, s.pass
 	s.credit = credit{allowed: limitAt(0, int64(c.allowance)), reservation: stores.Reservation{Numbers: &s.versions}}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
-	c.session, c.beatAt = s, started
+	c.session, c.beatAt, c.beatDue = s, started, started.Add(wire.HeartbeatEvery)
 	return s
 }
 
@@ -252,6 +253,7 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	c.enterEra(reply.Era)
 	if reply.CapacityBytes > 0 {
 		c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}
+		c.freeShare = reply.FreeBytes / uint64(max(reply.Sessions, 1))
 		c.spaceKnown.raise()
 	}
 	c.allowance = reply.AllowanceBytes

@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
@@ -112,5 +115,34 @@ func TestAClientThatIsSendingOverASlowLinkIsNotFencedByARecall(t *testing.T) {
 		w.save(w.b, "log", []byte("b"))
 		w.ok(<-saved)
 		w.holds(w.b, "frame", frame)
+	})
+}
+
+// A lease that went with dirty pages left would let the next writer change those, and their write-backs would fail.
+func TestMappedWritesCrossASlowLinkBeforeTheirLeaseGoes(t *testing.T) {
+	run(t, func(w *world) {
+		pages, saved := noise(1, 24*mib), make(chan error, 1)
+		f := w.open(w.a, "cache", os.O_CREATE|os.O_RDWR)
+		w.ok(errors.Join(f.Truncate(w.ctx, uint64(len(pages))), f.Sync(w.ctx), f.BeginFill(w.ctx, nil)))
+		f.EndFill()
+		basis := f.Basis()
+		w.a.OnReclaim(func(ctx context.Context, _ client.Node) {
+			ctx, done := context.WithCancel(ctx)
+			go func() {
+				defer done()
+				var err error
+				for at := 0; at < len(pages) && err == nil; at += mib {
+					_, err = f.Write(w.ctx, client.Write{Data: pages[at:][:mib], Offset: int64(at), WriteBack: true, Within: true, Basis: basis})
+				}
+				saved <- err
+			}()
+			<-ctx.Done()
+			w.a.OnReclaim(func(context.Context, client.Node) {})
+		})
+		w.Net.Throttle("a", mib/2)
+		next := w.open(w.b, "cache", os.O_WRONLY)
+		w.write(next, 0, []byte("b"))
+		w.ok(errors.Join(next.Close(w.ctx), <-saved))
+		w.holds(w.b, "cache", append([]byte("b"), pages[1:]...))
 	})
 }

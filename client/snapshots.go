@@ -33,6 +33,9 @@ type Snapshot struct {
 	Reserves  bool   `json:",omitzero"` // for this too.
 	// Withheld says that the credential's subtrees hide it, and that only its Sequence is given. See PastAfter.
 	Withheld bool `json:",omitzero"`
+	Draft    bool `json:",omitzero"` // It has no name yet. See DraftSnapshot.
+	// Forerunner is set if it is given for a removed directory that had this one's path, and is that inode. See PastAfter.
+	Forerunner uint64 `json:",omitzero"`
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
@@ -49,8 +52,8 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	return Snapshot{
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
-		Remains: snapshot.GetRemainsSince() != 0,
-		Origin:  snapshot.GetOrigin(), Reserves: snapshot.GetReserves(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
+		Remains: snapshot.GetRemainsSince() != 0, Draft: snapshot.GetHidden().GetDraft(),
+		Origin: snapshot.GetOrigin(), Reserves: snapshot.GetReserves(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
 	}
 }
 
@@ -92,7 +95,13 @@ type SnapshotOptions struct {
 	Reserves bool
 	// Replaces is the sequence of the directory's reserving snapshot, which goes in the same step. If it has gone before, the call gives ENOENT.
 	Replaces uint64
+	// Draft is the sequence of a result of DraftSnapshot, which gets the name in place of a new snapshot. If it has gone, the call gives ESTALE.
+	Draft uint64
 }
+
+// copyFlush has the shards ask about each mark below a copy, whose removal may have been told to an earlier leader, or to none.
+// A copy that had a closed file unfinished would differ from the live tree for good. It outlasts the fence of a writer that is gone.
+const copyFlush = 2 * wire.FenceAfter
 
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
 // given. It holds all that this client wrote before.
@@ -101,11 +110,14 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 		return Snapshot{}, errno
 	}
 	c.awaitFinished(ctx)
+	if options.Origin != 0 && !options.Reserves {
+		options.Flush = max(options.Flush, copyFlush)
+	}
 	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin, Reserves: options.Reserves}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
 		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline,
-			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush), Replaces: options.Replaces})
+			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush), Replaces: options.Replaces, Draft: options.Draft})
 	})
 	if err != nil {
 		return Snapshot{}, err
@@ -215,14 +227,11 @@ func (c *Client) OwnSnapshotsAfter(ctx context.Context, dir Node, after uint64, 
 	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{Own: true, After: after, Limit: uint32(limit)})
 }
 
-// PastAfter is SnapshotsAfter for a caller that must miss none, so it also gives those that are Withheld. One who
-// knows the snapshots of the parent names its inode, and is spared those in which the directory lay there.
-func (c *Client) PastAfter(ctx context.Context, dir Node, parent, after uint64, limit int) (page []Snapshot, more bool, err error) {
-	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{WithWithheld: true, BesidesIn: parent, After: after, Limit: uint32(limit)})
-}
-
 // SnapshotBySequence returns a snapshot if it holds a live directory, and otherwise gives ENOENT.
 func (c *Client) SnapshotBySequence(ctx context.Context, dir Node, sequence uint64) (Snapshot, error) {
+	if draft, found := c.ownDraft(dir, sequence); found {
+		return draft, nil
+	}
 	found, _, err := c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{Sequence: sequence, Limit: 1})
 	if len(found) == 0 || found[0].Sequence != sequence {
 		return Snapshot{}, cmp.Or[error](err, syscall.ENOENT)
@@ -283,6 +292,9 @@ func ownName(name string) string {
 
 // findSnapshot returns what a name in a directory's .snap stands for.
 func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snapshot, error) {
+	if draft, found := c.ownDraft(dir, draftNamed(name)); found {
+		return draft, nil
+	}
 	own := ownName(name)
 	if realm.CheckSnapshotName([]byte(own)) != 0 {
 		return Snapshot{}, syscall.ENOENT
@@ -355,11 +367,11 @@ func (c *Client) confirmSnapshot(name *metacache.SnapshotName, began time.Time) 
 }
 
 func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err error) {
-	sequence, _, err := c.SnapshotAt(ctx, at)
+	snapshot, err := c.EntryAt(ctx, at)
 	if err != nil {
 		return Attr{}, err
 	}
-	return c.statSnapshot(ctx, Node{Snapshot: sequence, Ino: at.Dir.Ino})
+	return c.statSnapshot(ctx, Node{Snapshot: snapshot.Sequence, Ino: cmp.Or(snapshot.Forerunner, at.Dir.Ino)})
 }
 
 func (c *Client) statSnapshot(ctx context.Context, top Node) (attr Attr, err error) {

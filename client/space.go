@@ -64,6 +64,13 @@ func (c *Client) coversLocked(s *session, need pb.ReserveRequest_Need, footprint
 	}
 }
 
+// LacksRoom reports whether the stores are full, or have refused the latest request for room while a write-back waits.
+func (c *Client) LacksRoom() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.credit.scarce && c.session.overdraft.waiting > 0 || c.stores.Full()
+}
+
 // allow takes the allowance in the answer to a heartbeat, with what was settled when that was sent.
 func (s *session) allow(settled int64, bytes uint64) {
 	// A write() that has begun keeps the room that it was begun with.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/writelog"
@@ -26,6 +27,9 @@ func (h logHost) Stage(job *writelog.Job) func() {
 		defer c.mu.Unlock()
 		if err != nil && ctx.Err() == nil {
 			c.loseLocked(s, fmt.Errorf("staging object %d of inode %d: %w", job.Write.Index, job.Inode.Ino(), err))
+		}
+		if err == nil {
+			s.overdraft.moved = time.Now()
 		}
 		s.log.Staged(job, staged)
 	})

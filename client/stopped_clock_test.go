@@ -53,12 +53,10 @@ func TestAClientWhoseClocksHaveStoppedReadsNothingOld(t *testing.T) {
 
 // Like rm -r, it finds the directory by a read, and then changes it by that hold.
 func TestAClientWhoseClocksHaveStoppedChangesNothingThatItFoundByAnOldName(t *testing.T) {
-	known.Bug(t, "fix2-rm-follows-an-old-name", func(t *testing.T) {
-		afterHiddenPause(t, func(w *world) {
-			dir, err := w.a.FS().Resolve(w.ctx, "show/shot")
-			w.ok(err)
-			w.ok(w.a.Remove(w.ctx, client.Place{Dir: dir, Name: "0"}, false))
-			w.holds(w.b, "show/approved/0", []byte("old"))
-		})
+	afterHiddenPause(t, func(w *world) {
+		dir, err := w.a.FS().Resolve(w.ctx, "show/shot")
+		w.ok(err)
+		w.ok(w.a.Remove(w.ctx, client.Place{Dir: dir, Name: "0"}, false))
+		w.holds(w.b, "show/approved/0", []byte("old"))
 	})
 }

@@ -37,12 +37,12 @@ func (w *waiters) leave() { w.count, w.left = w.count-1, time.Now() }
 func (w *waiters) since(t time.Time) bool { return w.count > 0 || w.left.After(t) }
 
 // yieldLocked holds back a stream's write() while others use the log. It gives up Client.mu meanwhile.
-func (f *File) yieldLocked(ctx context.Context, bytes int) error {
+func (f *File) yieldLocked(ctx context.Context, w *Write) error {
 	c, began := f.client, time.Now()
 	if f.unconfirmed <= streamBytes {
 		f.streamSince = began
 	}
-	f.unconfirmed += int64(bytes)
+	f.unconfirmed += int64(len(w.Data))
 	if f.unconfirmed <= streamBytes || !c.waiters.since(f.streamSince) || !c.waiters.since(began.Add(-yieldFor)) {
 		return nil
 	}
@@ -51,7 +51,9 @@ func (f *File) yieldLocked(ctx context.Context, bytes int) error {
 		return nil
 	}
 	for f.inode.changes.Staging() {
-		if err := c.await(ctx, c.changed.next()); err != nil {
+		if c.overdrawsLocked(c.session, w, 0) {
+			return nil
+		} else if err := c.await(ctx, c.changed.next()); err != nil {
 			return err
 		}
 	}

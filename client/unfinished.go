@@ -141,11 +141,13 @@ func (f *File) abandon(s *session) {
 type History struct {
 	Rewrites, Removals uint32
 	ReplacedSize       uint64
+	RemovedTime        int64      `json:",omitzero"` // A directory needs it.
+	Previous           int64      `json:",omitzero"`
 	Amendments         Amendments `json:",omitzero"`
 	Unordered          bool       // Its WrittenIndex is to be 0, so that only its mtime places it among other files.
 }
 
-// SetHistory gives a copy of a regular file that of its original, and makes it count as written last.
+// SetHistory gives a copy of a regular file or a directory that of its original, and makes it count as written last.
 // A cluster below format level 3 cannot record that, and then it does nothing.
 func (c *Client) SetHistory(ctx context.Context, node Node, history History) error {
 	if err := c.checkLive(node); err != nil || roster.Level(c.router.Cluster()) < level.Three {
@@ -153,7 +155,8 @@ func (c *Client) SetHistory(ctx context.Context, node Node, history History) err
 	}
 	request := &pb.SetAttr{Ino: node.Ino, Owner: requiredOwner(ctx), History: &pb.SetAttr_History{
 		Rewrites: history.Rewrites, Removals: history.Removals, ReplacedSize: history.ReplacedSize, Unordered: history.Unordered,
-		WrittenMtime: history.Amendments.WrittenMtime, PatchedIndex: history.Amendments.PatchedIndex,
+		WrittenMtime: history.Amendments.WrittenMtime, Patches: history.Amendments.Patches, UnpatchedSize: history.Amendments.UnpatchedSize,
+		RemovedTime: history.RemovedTime, PreviousMtime: history.Previous,
 	}}
 	return c.submit(ctx, c.operation(&pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }

@@ -194,3 +194,24 @@ func TestAFileWhoseWriterDiesInAnOutageStaysUnfinished(t *testing.T) {
 		w.equal("once it has been written again", w.unfinished("frame"), false)
 	})
 }
+
+// Otherwise the copy would differ from the live tree, and the next transfer would take that for somebody's change.
+func TestACopyHasItsReceiversClosesWhateverBecomesOfTheWord(t *testing.T) {
+	for name, fate := range map[string]simnet.Fate{"lost": {DropRequest: true}, "told to a leader that crashes": {}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				f := w.halfSaved(w.a, "f")
+				time.Sleep(100 * time.Millisecond)
+				intercept(w, wire.Finished, func(*pb.FinishedRequest, simnet.Call) simnet.Fate { return fate })
+				w.ok(f.Close(w.ctx))
+				if time.Sleep(5 * time.Millisecond); !fate.DropRequest {
+					late := after(2 * time.Second)
+					intercept(w, wire.Attend, func(*pb.AttendRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: late} })
+					w.leaderOf(1).Kill()
+				}
+				w.ok(second(w.a.CreateSnapshot(w.ctx, client.Root, "copy", client.SnapshotOptions{Origin: 7})))
+				w.equal("unfinished", w.stat(w.b, ".snap/copy/f").Writing, false)
+			})
+		})
+	}
+}

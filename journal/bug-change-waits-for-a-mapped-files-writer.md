@@ -35,8 +35,9 @@ and for every caller outside its pid namespace. All of those are thread 0, so th
 A create that has waited has used its second walk, so it gives ESTALE if another client takes the name in the next instant and that file cannot be opened at once.
 
 **Since pages are lent [under the lease](mapped-pages-under-the-lease.md)** the write waits in its page fault, where it holds up nothing else, if its file has been written through a mapping on that mount before, or its process
-holds an exclusive lock (`TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter`). What is left is a program's first mapped write, with no lock. Its fault is the same request as a reader's, who must not wait (Y2). So it gets its page
-after 3 s, and then either later changes wait (P2) or an accepted write fails for another mount's fault. They wait, now those of every user. `TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange` is marked.
+holds an exclusive lock (`TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter`). A first write through a writable mapping [now waits there too](bug-promise-short-pause-costs-another-mount-its-write.md) (`TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange`).
+What is left is a mapping that becomes writable after its page has come in without the lease. That sends no request, so either later changes wait (P2) or an accepted write fails for another mount's fault. They wait.
+`TestAWriteToAMappingThatIsMadeWritableMeanwhileDelaysNoChange` is marked.
 
 The longer wait of that fault showed a flaw in the second walk. A `chmod` or `setxattr` of the directory asks about no step but its parent, and a parent that had been quiet for a second was cached. The call then
 waited with its lock after all. The parent's attributes are now forgotten too. `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` fails without that.

@@ -24,4 +24,15 @@ But under a timer of 100 Hz, 113 and 152 of 5,000 copies on a local disk failed 
 Root's mount could write full maps for that namespace, but its owner can enter it with every capability, and so become any mapped user.
 A second reader (a model) found that this shows only that a fix which keeps the user namespace needs privilege. Root's mount has that, and failing safely has not been tried either.
 
+**A second attempt failed** We had a listener hear only of the calls that set an attribute with the size of such an ACL. Where the file had an ACL of the same form, `realmfs pin` set it with that one's ids.
+Otherwise it killed the program if the mode alone gave anybody more, since after any error `sed` and `cp` set that mode. An independent tester of the fix (a model) had seven finds, so it was undone:
+
+- An ACL of the same form can name others. `sed -i`, `cp -p` and `realmfs sync` then let a barred user in, and exited with 0. So did a program whose memory could not be read.
+- `realmfs pin` could be led to change a live file behind a pinned or unnamed path.
+- Copies that could let nobody in were killed halfway.
+- Other attributes of that size got EINTR, 74 times in 20,000 under a timer. No task started where `seccomp` is refused.
+
+The mount cannot step in, since the kernel refuses the call without asking it, and keeps a pinned source's ACL. Nor can root's mount make the namespace: joining one takes `CAP_SYS_ADMIN`.
+A setuid helper is untried.
+
 **Test** `TestReproducers/client-pinned-task-cannot-copy-acls`, which is expected to fail.

@@ -1,6 +1,6 @@
 # On a container's mount, a diff from a user namespace misjudges its user's groups
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of [the fix of users' diffs](bug-restricted-diff-says-no-changes-in-a-readable-directory.md) (a model).
 
@@ -8,6 +8,6 @@
 
 **Cause** The mount cannot see her groups, and her command cannot name them.
 
-**Fix** None yet. The command knows that it has such groups, and could fail unless the mount says that it has seen them.
+**Fix** A command that cannot prove all its groups admits that by one more claim. If the mount cannot see them either, and a changed directory may be closed to her, the diff fails and says what to do.
 
-**Test** The reproducer of this name in `internal/lab/e2e/reproducers`.
+**Test** `TestADiffFailsThatDependsOnGroupsWhichNobodyCanName`. The reproducer says "right".

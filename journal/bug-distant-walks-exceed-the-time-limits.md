@@ -15,4 +15,16 @@ The mount at home took 2.8 s at most.
 **What would help** Fewer round trips for each call would give a factor of about three in a container. But 157 entries at even one round trip each take 11 s.
 So the limit can be kept only by a reader who pins or mounts the snapshot. The judge could instead time each system call, which would change a test, and has not been done.
 
+**On busy cores** The same happens with no long link: a reading is hundreds of calls, one after another, and each waits its turn for a processor.
+`realmfs torture --tasks --rounds leaders,wake --duration 50s --seed 1` was run twice with each release, side by side, on three cores each of a crowded machine.
+
+| | ced2b657 | Level 3 |
+|---|--:|--:|
+| Violations | 2, 1 | 5, 13 |
+| Calls of the load | 9,558, 10,916 | 7,404, 8,062 |
+| Median `open`, ms | 143, 138 | 266, 238 |
+| Median reading of a tree, ms | 274, 376 | 571, 609 |
+
+So the failure is not new, but it has become more likely. Each release played its own load, with its own options for the mounts. Which fix costs that time was not traced.
+
 **Test** `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds`, in the simulation. No test in the suite runs the command above.

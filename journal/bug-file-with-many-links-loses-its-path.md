@@ -1,6 +1,6 @@
 # The path of an open file with over 17 links in use says "(deleted)"
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -8,6 +8,8 @@
 
 **Cause** A lookup [checks at most 16 other names](bug-mount-running-program-loses-its-path.md), and beyond that gives another node. The kernel then takes the name from the open one.
 
-**What is left to try** Checking all the links of an open file.
+**Fix** Only a rename needs that check, so a call that is seen to be none gets the open node.
 
-**Test** `TestAnOpenFileWithManyLinksKeepsItsPath` is expected to fail.
+**What is left to try** Checking all the links for a rename, and for a caller that cannot be traced. Making n links would then take n²/2 lookups.
+
+**Test** `TestAnOpenFileWithManyLinksKeepsItsPath`. `TestAnOpenFileWithManyLinksKeepsItsPathInAContainer` is expected to fail.

@@ -16,7 +16,7 @@ Cutting the write in two would have ended the wait too, but would let another mo
 
 **Test** `TestWritesThatCopyFromEachOthersFilesGoOn` in `internal/lab/sim`, and `TestMountsCopyFromTheirMappingsIntoEachOthersFiles` on real mounts.
 
-**Cost** Such a pair of copies took about 0.2 s on a busy machine. Where the mount cannot trace the writer, each piece waits 50 ms, and the pair took 0.5 s. It took 3 or 6 s there when a commit had to wait for the write, as for any untraced overwrite.
+**Cost** Such a pair of copies took about 0.2 s on a busy machine. Where the mount cannot trace the writer, each piece waits 50 ms, and the pair took 0.5 s, to which [a later fix](bug-check3-plain-writes-cost-a-bystander-its-mapped-write.md) adds 1.5 s. It took 3 or 6 s there when a commit had to wait for the write, as for any untraced overwrite.
 Another thread that stores to the source during such a copy can get EIO from `msync`, if the other mount changes that page.
 
 **Attack** An independent tester (a model) found that rings of three still stall: for 1.2 s, for 6.2 s beside a thread that syncs, and for 10.7 s in a container.

@@ -1,6 +1,6 @@
 # A pass is forgotten if the checked directory was removed and made again
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** An independent tester of the check (a model), whose finds were first mended in part. Its script was lost, so these are the ways that the developer (a model) found again, and may not be the same.
 
@@ -8,9 +8,20 @@
 
 **Cause** The top of a survey knew only the snapshots that hold its inode.
 
-**Fix** None yet. A check from a directory above sees the loss. We made the survey try its top's path in every snapshot of its ancestors, and undid that, since it [refused finished shots](bug-fix-new-shot-is-refused-for-another-directorys-past.md).
-That fix also missed two cases with the same cause. One is a directory that has taken another's place, if the earlier snapshot has both. The other is a limited mount, if that snapshot has the shot outside its subtrees, which an independent tester of the check's fixes (a model) found.
-A fix must tell a removed directory from one that lives on elsewhere, and learn whether a snapshot has a path without the right to read it.
-A second attempt did both, in the mount, and was undone too. An independent tester (a model) showed that it refused a new directory after a rollback had removed the old one, or after that had been renamed and then deleted. It also missed a remade directory that was then moved.
+**Fix** From level 3 a directory that takes the name of a removed one lists that inode as its forerunner, and so does the copy that a rollback brings back. The check compares a directory with its forerunners, and with what lay at its path in those of its ancestors (`client/forerunners.go`).
+It reads them through its own `.snap`, with the rights that the full path would need. So it works in a volume too, and a limited mount learns that one is withheld.
 
-**Test** internal/lab/e2e/reproducers/testdata/fix-emptied-pass-is-forgotten/run, which is marked.
+Two attempts guessed at the forerunner from paths, when the check ran, and were undone:
+- The first tried the top's path in every snapshot of its ancestors, and [refused finished shots](bug-fix-new-shot-is-refused-for-another-directorys-past.md). It missed a directory that had taken another's place, and a snapshot outside a limited mount's subtrees.
+- The second spared directories that lived on elsewhere. An independent tester (a model) showed that it refused a new directory after a rollback had removed the old one, or after that had been renamed and then deleted. It missed a remade directory that was then moved.
+
+Only the moment at which a name changes hands tells these apart.
+
+An independent tester (a model) showed that the third let a user read below a closed directory, since a directory's own snapshot skipped the guards. It no longer does for a forerunner, and the search stops at a closed directory (forerunner-rights.sh).
+It also refused a shot that had come through a remade staging directory. So a directory now loses its forerunners when it gets another name.
+
+**What is left** A lost pass is therefore missed once the remade directory has been renamed. So it is once a subdirectory of that has been renamed or moved out. internal/lab/e2e/reproducers/testdata/fix-emptied-pass-is-forgotten/run is marked.
+
+**Test** frame-successors.sh in internal/lab/e2e/mounts, and `TestALimitedMountGivesNoKinderVerdict`.
+
+**Cost** Up to 32 numbers in a remade directory's inode. A check asks once more for each directory, each ancestor and each forerunner.

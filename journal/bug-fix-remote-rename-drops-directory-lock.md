@@ -14,4 +14,7 @@
 At a lookup, the kernel fails the call if it cannot get its locks for the move, and a racing `rename` could find one node twice and [win falsely](bug-limit-two-nodes-win-one-rename.md).
 At an open, the new node may be a working directory already, which would lose its path.
 
+An error was weighed too, here and [for tasks](bug-task-directory-lock-excludes-nobody.md). The mount hears of no `flock`, so it could only refuse the open of a second node, and with it every `ls` there.
+Holding a like lock on the second node would wake a waiter on each node at once. A directory that comes back to its name [does get its locks back](bug-connector-task-loses-its-path-after-an-undone-move.md).
+
 **Test** `TestADirectorysLockOutlastsANewNameFromAnotherMount`. `TestReproducers/fix-remote-rename-drops-directory-lock` now moves it to another parent, and is expected to fail.

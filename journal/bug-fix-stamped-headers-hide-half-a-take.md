@@ -1,6 +1,6 @@
 # Half a second take is safe once every frame has been patched
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Found by** An independent tester of the check's fixes (a model).
 
@@ -10,8 +10,8 @@
 
 **Fix** From level 3 the client flags a change as an amendment while its handle has replaced or added at most half the file's size, and at most 64 KiB. An amendment leaves the file's place in that order, and the inode keeps the mtime from before it, which orders frames of different shards. `sync` and `mirror` carry both.
 A tool that stamps by writing every file anew makes the calls of a whole take, and counts as one.
-An independent tester of this fix (a model) showed what is left: a stamp still hides a take that only snapshots prove, as after test frames, in new directories, or if it changed few bytes. To compare snapshots, the check still takes a patch for a new frame.
+An independent tester of this fix (a model) showed that a stamp still hid a take that only snapshots prove. Against a snapshot of which no frame is unchanged, an amended frame now counts as the old one. A take that changed few bytes shows in the [counts of patches](bug-user-frames-overwritten-in-place-mix-nothing.md).
 
-**Test** frame-history.sh in internal/lab/e2e/mounts, and the two property tests in internal/snapshot/frames. For the rest, internal/lab/e2e/reproducers/testdata/fix-stamped-headers-hide-half-a-take/run, which is marked.
+**Test** frame-history.sh in internal/lab/e2e/mounts, and the two property tests in internal/snapshot/frames.
 
 **Cost** Two more fields in the inode of an amended file, and no request. If a first take's very last write only amends a frame, and a retry has rewritten a whole frame since all were written, it is called mixed.

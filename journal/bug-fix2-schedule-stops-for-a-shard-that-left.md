@@ -1,6 +1,6 @@
 # A schedule stops while a shard that has left its directory is down
 
-**State** Open.
+**State** Fixed.
 
 **Breaks** Y10, V4.
 
@@ -10,6 +10,10 @@
 
 **Cause** A schedule does nothing until all shards of its newest snapshot have applied it. That list has the shards that have left: leaving them out cured this, but [gave wrong answers after a recovery](bug-fix2-recovered-shard-haunts-a-snapshot.md).
 
-**Proposed fix** Not tried. Take the next snapshot once the present shards have the newest, and let nothing expire until all have.
+**Fix** The next snapshot is taken once the present shards have the newest. Nothing expires until all have it.
 
-**Test** `TestAScheduleGoesOnWithoutAShardThatHasLeft` in `internal/lab/sim` is expected to fail.
+**What failed** At first, snapshots that some shard lacked could expire, so as not to pile up. An independent tester (a model) showed that a new leader takes all for such, and expired the last whole ones.
+
+**Test** `TestAScheduleGoesOnWithoutAShardThatHasLeft` in `internal/lab/sim` has lost its mark. `TestNoSnapshotExpiresWhileAShardThatHasLeftIsDown` covers the expiry.
+
+**Cost** Meanwhile the directory's snapshots pile up.

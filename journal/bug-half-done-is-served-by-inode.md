@@ -1,6 +1,6 @@
 # Half of a rollback was served to whoever reached it by inode
 
-**State** Partly fixed: for limited credentials and for paths on a mount, but not for a Go program that keeps a `Node`.
+**State** Fixed.
 
 **Kind** Wrong answers.
 
@@ -22,7 +22,13 @@
 After a recovery it climbs once from each directory's node that is used. If it meets such a name, and the kernel has not come by that, the call gets ESTALE (`internal/mount/set_aside.go`). No tags were needed.
 The first use of a directory after a recovery therefore needs the shards of its ancestors. `TestAWorkingDirectoryInWhatIsHalfDoneIsNotServed` in `internal/lab/e2e` fails without it.
 
-**What is left** The library's `Node` is a plain number, the same for the holder and the operator. A file or a listing that was open before the recovery can also still be read.
-`TestAHolderOfWhatIsHalfDoneIsNotServed` shows the first, and is marked.
+**Third fix** The library's `Node` is a plain number, but a client knows whether it has looked up the new name. One that has lived through a recovery gives ESTALE for lookups, listings and reads below such a name until it has (`client/set_aside.go`).
+A file that was open before the recovery gets that even then, and a mount checks its open listings like its working directories. Pages that a mapping has already are not taken away.
+`TestAHolderOfWhatIsHalfDoneIsNotServed` has lost its mark, and the mount's test also holds a file and a listing. Such a client, and a remounted one after any recovery, climbs once from each directory that it uses.
 
 The test failed once [open directories followed renames](bug-fix-remote-rename-drops-directory-lock.md), since a lookup of the new name then took the old node along. They now follow no such name.
+
+**A failed run** Seed 2 of `TestRecoveries` showed that the first fix refused a client that had found the new name by a listing. That now counts as a lookup does.
+
+**Its tester** found that after a remount, a file that had been opened by the new name gave ESTALE, and any open file waited for its ancestors' crews. After a takeover, a file of the present era is no longer checked.
+Its two scripts are in `internal/lab/e2e/reproducers/testdata/fixed`.

@@ -1,6 +1,6 @@
 # A virtual machine that hid its hypervisor got read leases
 
-**State** Partly fixed: a mount that was given `--read-leases` by mistake still follows old names, to read and for some changes.
+**State** Partly fixed: a mount that was given `--read-leases` by mistake still follows old names in calls that only look.
 
 **Found by** The developers listed it as a limit. An independent reviewer (a model) judged that it has a fix.
 
@@ -22,12 +22,12 @@ Sending the leases with the commit would save the round trip, but was not built.
 `TestAClientWhoseClocksHaveStoppedChangesNothingThroughAnOldName` in `client` and `TestOnlyAReadGoesByAReadLease` in `e2e/mounts` fail without it.
 With the option, a change now takes the round trips that it takes without. A mount that cannot trace its callers gains nothing from the option for paths. One that can reads procfs once for each step.
 
-**What is left** For 0.5 s such a mount reads by old names, and a descriptor that it opens for reading then is of the old file or directory. `TestAClientWhoseClocksHaveStoppedReadsNothingOld` shows it, and is marked.
-[Some changes follow old names too](bug-fix2-rm-follows-an-old-name.md). That can be fixed, and the argument below is only about reads.
+**What is left** For 0.5 s such a mount answers `stat`, `access` and `execve` by old names, as does the library's `ReadFile`. `TestAClientWhoseClocksHaveStoppedReadsNothingOld` shows it, and is marked.
+[No open or change does](bug-fix2-rm-follows-an-old-name.md).
 
 **Why no fix seems to exist** A read under a lease sends nothing: that is what the option asks for. A machine that was paused with its clocks has, until a message arrives, the same state as one that was not, so it gives the same answer.
 That answer is right only if the change has waited for the machine, however long it is away, which S12 forbids.
 
 `TestTopFindsTheBusiestOfACrowd` now expects two calls for each new name, where it expected one. Its tolerance is the same third.
 
-**A second reader** (a model) accepts the proof only for reads that send nothing. A change through a descriptor that such a read has opened can be checked.
+**A second reader** (a model) accepts the proof only for reads that send nothing. Only those are left.

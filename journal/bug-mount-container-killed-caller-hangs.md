@@ -1,6 +1,6 @@
 # In a container, a killed caller stays until the servers are back
 
-**State** A limit.
+**State** Open with `--host-proc`, and a limit without it.
 
 **Kind** Hang, for as long as an outage lasts. No answer is wrong.
 
@@ -12,7 +12,7 @@
 
 **Cause** The kernel names such callers 0 and reports every signal alike, so `isDying` cannot work (internal/mount/dying.go:37, :64). (Line numbers are those of 34e1abb.)
 
-**Fix** None is possible without wrong answers, as far as we can see. This is reasoned from the kernel's code, and nothing was built.
+**Without the host's procfs** no fix is possible without wrong answers, as far as we can see. This is reasoned from the kernel's code, and nothing was built.
 
 Once the mount has read a request, only an answer frees its caller. A killed caller and one with a harmless signal show the mount just the same: a request from thread 0, and one INTERRUPT. The kernel sends nothing more when a fatal
 signal follows. So whatever frees the first is also given to the second, for whom any error is [a wrong answer](bug-mount-container-fsync-eintr.md), and success is a lie. There are two ways round, and neither works:
@@ -22,6 +22,9 @@ signal follows. So whatever frees the first is also given to the second, for who
 
 **Test** `TestAKilledCallerOfAContainersMountEndsOnceTheServersAreBack` and `TestASignalEndsNoStalledSaveInAContainer` pin the safe behaviour.
 
-**Known issue** On a mount in its own pid namespace, a killed program stays until the servers are back. Give the mount the host's pid namespace.
-
 **Attack** A second reader found no way round either. `FUSE_NOTIFY_RESEND` makes a request unread again, but a caller that has been killed by then is already in the wait that nothing but an answer ends. That too is reasoned, and was not run.
+
+**With `--host-proc`** that argument does not hold. `TestAKilledUnseenCallerEndsDuringAnOutage` is marked.
+
+**A failed attempt** (0c9d2e17) ended an interrupted request, or a FLUSH, once all waiting threads with its ids were dying. Its tester (a model) gave a living program EINTR: `access` sends the real ids, and overlayfs its mounter's,
+so the true caller was no suspect. A killed writer also still stayed 0.6 s for each file. It was undone. The next attempt should suspect every thread that waits in FUSE with a signal pending, whatever its ids.

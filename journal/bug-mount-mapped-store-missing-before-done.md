@@ -22,7 +22,7 @@ A change waits for another client's lease on a mapped file, however long that ta
 on the same mount may then wait too. But a fault may cost time, and not a right answer. A snapshot itself still gives up, and then lacks only unconfirmed writes.
 
 Other users' changes [now wait too](bug-limit-done-without-other-users-mapped-write.md). What is left:
-- A truncation does not follow the mapped writes to its own file if it is by path and cannot be traced, if it is by descriptor and keeps the size, or if those writes are so many that the log must be cut among them.
+- A truncation does not follow the mapped writes to its own file if it is by a path in procfs and cannot be traced, if it is by descriptor and keeps the size, or if those writes are so many that the log must be cut among them.
   It does follow those to other files, except that of two such changes at once, the later does not wait for the earlier one's file.
 - Before Linux 6.16, writes whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
 - The order among mapped writes. The kernel does not record it.
@@ -54,6 +54,10 @@ at the cost of one more open for each piece. For a truncation, `FUSE_NOTIFY_RETR
 since the kernel writes the pages back before it unlocks the file (`internal/mount/mapped_truncation.go`). Other commits wait that long.
 `TestATruncationFollowsMappedWritesToItsOwnFile` has both. It used to demand that a snapshot had the store after an `ftruncate` that nothing had confirmed. It now demands that after a `truncate`, and that no size is ever seen without its store.
 
-`TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile` is marked. The case of kernels before 6.16 has no test, since it needs such a kernel.
+A call that cannot be traced is not sent back. Its lookup of the file waits for the write-backs instead, and so does that of any other such call, even a `stat` (`TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile`).
+A lookup does not wait for a silent mount's lease, nor on a mount that cannot reach itself.
+Nor does it wait for room: an independent tester (a model) found that `ls -l` then hung on a full cluster (`TestAnUnseenStatWaitsForNoRoom`).
+
+`TestATruncationThatKeepsTheSizeFollowsMappedWritesToItsOwnFile` is marked: only the new mtime comes early. The case of kernels before 6.16 has no test, since it needs such a kernel.
 
 An independent tester (a model) checked 90 truncations, and found [one more way](bug-fix2-truncate-skips-stores-after-an-estale.md).

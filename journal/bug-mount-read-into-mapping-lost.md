@@ -63,3 +63,13 @@ Since pages are lent [under the lease](mapped-pages-under-the-lease.md), another
 
 **Tried for containers, and taken out** Searching the host's procfs for the threads that are reading the file. The marked test then passed. But while any file was mapped, each read of 4 KiB took 121 to 135 ms in place of 0.5,
 on a busy machine with 3,200 threads (three runs of 50). One SQLite database would stop a node's renders. Remembering the last reader would miss a second one of the same bytes.
+
+**Tried, and taken out: cached handles for every `O_RDWR` open.** The marked test then passed, since no `mmap` drops pages. But a cached write keeps its last page locked while it waits for another mount, so readers get
+[an inode of their own](bug-second-inode-of-a-reader.md): `TestAFileThatIsOpenedWhileAWriteWaitsHasOneInode` failed with SIGBUS. A resize would still lose the bytes.
+
+**Why no fix covers a read that the mount cannot see** Take two runs. In one a program stores to a page. In the other it starts a direct read into that page, which pins it and marks it dirty. In both, the file is then shortened by a later page.
+The kernel sends the same truncation and the same write-back, and drops the page whatever the answers are. In the second run the bytes arrive afterwards, in a page that the file no longer has, and no request follows.
+The mount has had the same requests in both, and does not know for how long to hold an answer. So it can save the second run only by failing every truncation of a file with mapped writes.
+That covers a source on another file system, an asynchronous read, and a caller that no procfs shows. It does not cover a container that has the host's procfs, where only the cost above stands in the way.
+
+**Second reader** A model accepts that only for a source on another file system, beside a truncation. The other cases are not proved.

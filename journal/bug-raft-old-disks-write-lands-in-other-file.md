@@ -1,6 +1,6 @@
 # After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed
 
-**State** A limit.
+**State** Partly fixed. That the loss can go unnoticed is a limit, but a lost directory's number still reaches a new one.
 
 **Seen** In the simulation. A new file got a lost file's inode number, and a write through an old descriptor succeeded in it. When only a shard's crew
 went back, it applied a snapshot again, which had held 4 frames and now held none.
@@ -81,3 +81,4 @@ To make the numbers themselves random would leave too few bits: a step of up to 
 
 **The limit** If the virtual machines of a whole crew are put back with their *memory*, and all who know of the loss stay silent while a group applies 262,144 commands, or asked just before it, no recovery begins. What was saved in between is then missing, also from snapshots of that time. Descriptors of the lost files give ESTALE, but a working directory that was lost can come to mean a new one. Boot such machines afresh.
 The client keeps the tag only of an inode that is open, or whose number it has not seen in use since.
+`TestTheNumberOfALostDirectoryReachesNoOtherThoughNobodyNoticesTheLoss` in `internal/lab/sim` shows that, and is marked. A cure would carry the tag in each `Node` and each of the kernel's inodes, and show it with lookups too. That was not tried.

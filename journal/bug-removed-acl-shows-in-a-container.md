@@ -12,6 +12,8 @@
 
 **What is left** A mount that sees no system call, or cannot tell the caller from a stalled thread with the same ids. The kernel sends one and the same request for `getxattr` and for a check, and a check has read the mode before it asks.
 ENODATA would let a check that began before the removal take the old mask for the group's rights. A wait or a hand-over does not reach the mode that it has read, and an error would fail every check.
-The made-up ACL grants nothing. A second reader (a model) found that this is no proof: ENODATA is safe for the file's owner, whose check never reads the ACL. That is left to try.
+The made-up ACL grants nothing. A second reader (a model) found that this is no proof: ENODATA is safe for the file's owner, whose check never reads the ACL. The owner now gets that, if the file has had no other. The kernel may keep neither answer, since each is right only for its caller.
+What is left is the case of the argument: a caller who is not the owner, as the marked test's now is.
+Another reader (a model) does not accept that either: ENODATA is safe for ids that sent no `GETATTR` for the node before the removal. That is left to try.
 
 **Test** `TestAnUnseenCallerReadsNoACLAfterItsRemoval`. `TestNoACLIsReadAfterItsRemovalWithoutAnyProcfs` is expected to fail.

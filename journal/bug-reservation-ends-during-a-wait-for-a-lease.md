@@ -10,10 +10,9 @@ Beside another client that wrote to the same file every 0.1 s, a write of 2 MiB 
 **Cause** A write that is larger than its session's allowance lets its lease go while it reserves room. If the lease takes longer than a heartbeat to come back, the unused reservation is given back, and the write starts again.
 `placeKeepingRoomLocked` in `client/space.go` kept the room only under a quota, or on a shard with losses. The write has not been accepted, so nothing is lost.
 
-**Fix** That condition is gone, so every write that has sought room keeps it until it is back. A write-back still does not, since it may wait for a lease without end.
-By reading, one could go round in the same way; that was not tried. Since then a write-back [keeps its lease](mapped-pages-under-the-lease.md) for up to 10 s while it seeks room, so it would take stores that are slower than that.
+**Fix** That condition is gone, so every write that has sought room keeps it until it is back. A write-back went round in the same way, and now keeps its room too, except while it waits for its credential's share of leases, which may have no end.
 
-**Test** `TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease` in `internal/lab/sim`, which fails without the fix.
+**Test** `TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease` and `TestAWriteBackKeepsItsRoomThereToo` in `internal/lab/sim`, which fail without their fixes.
 
 **Cost** Others lack that room for as long as such a write waits for its lease, which [a slow link can stretch to 30 minutes](bug-claimed-slow-link-keeps-a-lease.md).
 

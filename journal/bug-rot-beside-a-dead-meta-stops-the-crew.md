@@ -1,6 +1,6 @@
 # Rot that a meta meets beside a dead one stops their crew
 
-**State** Fixed.
+**State** Partly fixed: not for rot in the Raft log, or that is met in a start.
 
 **Found by** A known limit, which an independent reviewer (a model) judged to have a fix.
 
@@ -20,3 +20,9 @@ Another older test showed that two members whose disks refused a read for a mome
 **Cost** A refill begins two seconds later. A member that is held applies nothing more, so its log grows until the third is back. If it is told to stop meanwhile, it may end with a panic.
 
 A member that reads rot in its Raft log, or cannot start, has no log to vote with. Beside a dead member that is a second failure, which three metas do not survive (O3).
+
+**What is left** Let A be dead, and B's log have rotted. A and B may have confirmed a command that C lacks, and whose record is the rotten one. B and C see the same whether or not that is so, and if they serve, they may lose it.
+That holds for rot which hides where B's log ends. For rot that is met in a start, B has restarted beside a dead member, which [stops a crew of three](bug-raft-one-dead-one-restarted-waits.md) even on a sound disk.
+A running B that meets rot in an old entry still knows where its log ends, so this argument does not cover it.
+A second reader (a model) accepts only the first case as a proof: the stop after a restart is a choice.
+`TestAMemberThatReadsRotInItsLogBesideADeadOneGoesOnVoting` in `internal/meta/replica` shows the last, and is marked. No fix for it has been tried.

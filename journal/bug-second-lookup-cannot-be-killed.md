@@ -1,6 +1,6 @@
 # On a mount that waited for its servers, the second program to look up a name could not be killed
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Found by** An independent tester of the promises (a model).
 
@@ -8,6 +8,8 @@
 
 **Fix** Such a lookup is sent back once, and its thread then waits for the top's attributes, as other users do (`internal/mount/early.go`).
 
-**What failed** Sending every call back: `mkdir` then failed. So a first call that makes or removes a name, or that cannot be traced, still waits in its lookup.
+**What failed** Sending every call back: `mkdir` then failed.
 
-**Test** `TestEachCallerOfAnEarlyMountCanBeKilled`. `TestReproducers/second-lookup-cannot-be-killed` is expected to fail.
+**Second fix** A traced call that could not be sent back gets no stand-in, and so waits before its lookup. By reading, a caller that cannot be traced still waits in its lookup. No test shows that.
+
+**Test** `TestEachCallerOfAnEarlyMountCanBeKilled`, behind `stat`, `mkdir` and `readlink`.

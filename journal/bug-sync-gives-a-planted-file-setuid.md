@@ -12,4 +12,4 @@
 
 **Test** `TestAFileThatAUserHasPlantedGetsNoRights` in `internal/snapshot/copier`.
 
-**Cost** A file is copied whole when those bits change.
+**Cost** A file is copied whole when those bits change, unless [a diff proves its bytes equal](bug-connector-setgid-resends-every-file.md).

@@ -23,7 +23,7 @@ An independent tester of the fix (a model) found it right in 10 cases of locks, 
 **What is left** Two cases still need nodes of their own. A mount in a container knows a task by nothing else. And a live directory with a pinned one, another mount or a named link inside it
 must keep those names fixed, since the kernel drops a bind whose name has changed. A directory's node has one parent, so all below it is the task's too.
 
-**Cost** As without `pin`, tasks in one directory wait for each other's changes there, and `getcwd` can fail once the directory has been moved away and back.
+**Cost** As without `pin`, tasks in one directory wait for each other's changes there.
 
 **What failed** We had `realmfs pin` take these locks in the task's place, on the inodes that everybody else has, through a seccomp listener. That excluded rightly, also across a remount.
 An independent tester of the fix (a model) then found that it did more harm, so it was left out:

@@ -10,7 +10,10 @@
 
 **Fix** The marker goes through the writer's own descriptor, which the mount opens in procfs. If it cannot see the writer, it takes any such descriptor from the host's procfs. Stopping the mount would have failed every program that a lazy unmount leaves running.
 
-**What is left to try** A mount that has neither still guesses. It could refuse writes that may have a second piece, but those are all from 256 bytes on. The last page and the permissions could use a caller's descriptor too.
+**What is left** A mount that has neither still guesses. The last page and the permissions could use a caller's descriptor too.
+
+**What is left to try** `FUSE_NOTIFY_INVAL_ENTRY` with the file as its parent waits for the inode's lock, and so could serve as a marker. A second reader (a model) showed that on a mock,
+against an argument that such a mount has no way to that lock. Refusing the writes that may have a second piece would refuse all from 256 bytes on.
 
 **Test** `TestAMountThatCannotReachItselfCutsNoWrite` and `TestAMountThatCannotReachItselfCutsNoUnseenWrite`. `TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs` is expected to fail.
 

@@ -12,9 +12,12 @@ The same call also lands at the former end if another mount has left a gap since
 
 **Fix** For a piece beyond the true end, the mount measures the kernel's size. If the piece begins there, and the host's procfs shows an append, it gets EINTR and the size is lowered. The call is then right when it is repeated.
 The first version lowered the size without the inode's lock, and its test failed once: the repeat had taken the old size just before.
+A piece at the former end of a gap is judged by the host's procfs too. Refusing it without that was tried, and fails programs that fill adjoining ranges.
 
-**What is left** A mount without the host's procfs, where refusing [failed plain writes](bug-fix2-rotated-log-fails-a-plain-write.md). The gap, and a lookup that lowers the size just after the call has taken its offset. Refusing a write into a gap was tried, and fails programs that fill adjoining ranges.
+**What is left** A call that no procfs shows, and a lookup that lowers the size just after the call has taken its offset.
+In the first, the append and a `pwrite` at that offset send the same request, so the mount must misplace the one or [fail the other](bug-fix2-rotated-log-fails-a-plain-write.md).
+A second reader (a model) did not accept that as a proof. It does not weigh giving reachable mounts the new size before the truncation returns.
 
-**Test** `TestAnUnseenAppendFollowsAnotherMountsTruncation`. `TestAnUnseenAppendFollowsAnotherMountsGap` is expected to fail.
+**Test** `TestAnUnseenAppendFollowsAnotherMountsTruncation` and `TestAnUnseenAppendFollowsAnotherMountsGap`. `TestAnUnseenAppendFollowsAGapWithoutTheHostsProcfs` is expected to fail.
 
-**Cost** One search of the host's procfs after such a truncation.
+**Cost** One search of the host's procfs after such a truncation, or at such a gap.

@@ -14,8 +14,8 @@
 - Before Linux 6.15, a mapper whose parent reaps it before the RELEASE has been handled. The kernel has forgotten its status.
 - A forked worker that only maps the file, if it alone gets SIGTERM, [as idle ones do](bug-fix2-pool-of-workers-spoils-a-finished-frame.md), or if all its pages were in memory.
 - A pipe's writer. The `cat` has ended well.
-- A writer outside the mount's pid namespace. The host's procfs would show it, but that search took over 100 ms, and every close would need one.
+- A writer outside the mount's pid namespace. We searched the host's procfs at each close of a cache, whenever some process was dying of a signal. That was undone: a request does not say whose it is, and an independent tester (a model) showed that a killed neighbour left a finished cache unfinished.
 
 **Test** `TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished` in internal/lab/e2e/mounts. `TestAnUnseenWriterThatDiesLeavesItsFileUnfinished` is marked.
 
-**Cost** A descriptor for each process with such a mapping, and a read of its `maps` when it closes the file. A kill in the instant after its last `munmap` counts too.
+**Cost** A descriptor for each process with such a mapping, and a read of its `maps` when it closes the file. A kill in the instant after its last `munmap` [counts too](bug-crash-after-munmap-spoils-a-finished-frame.md).

@@ -12,8 +12,9 @@ whose margins would have taken those writes. The deletion waited behind them in 
 **Fix.** Such a group is `Confined`. It adds nothing to the allowances, and ranks below every other group for a write.
 It lacks room if a store that is up in another domain is full: clients, the planner, shards and `status` all ask `LacksRoom`.
 While the other domains are only down, writes still wait.
+`df` showed a third of all stores' free space. It now counts what fits with the copies apart (`placement.Usable`), and leaves the rest out of the size too.
 
-**Test.** `TestSavesAreRefusedOnceOnlyOneOfThreeDomainsHasRoom`.
+**Test.** `TestSavesAreRefusedOnceOnlyOneOfThreeDomainsHasRoom` and `TestUsableSpaceLeavesOutWhatOnlyOneDomainHas`.
 
-**Cost.** Writes get `ENOSPC` while one domain still has room. `df` still shows a third of all stores' free space, as it does whenever domains are unequal.
-Writes that were accepted before every group became confined wait until another domain has room for a group.
+**Cost.** Writes get `ENOSPC` while one domain still has room.
+Writes that were accepted before every group became confined wait until another domain has room for a group, as S59 promises. That mount's deletions wait behind them, which is [a limit](bug-deleting-waits-behind-writes-without-room.md).

@@ -17,6 +17,18 @@ Then the log was made to take only what the link had been measured to carry in f
 - It took an outage of the stores for a slow link. An independent tester of the fix (a model) then had a new mount with a mapping stall for over a minute, after an outage of 12 s.
   By reading, the small log was cut often, and after each commit `stageRest` applied all earlier changes for every later one. That is worse than the bug.
 
-**What is left to try** A holder could give the lease back with its log unsent, and take it again when the log gets that far. Its patches would need new bases, and its appends other offsets than their callers were told.
+**Why no fix keeps S13** A `write` returns before its bytes have left, and the link can slow down afterwards, to any speed. So whatever bounds the log, a healthy holder can have accepted bytes unsent 30 minutes after a recall.
+Sending the recalled file first does not help if they are that file's, and otherwise lets it overtake earlier writes (B3). The shard then has four choices:
+
+| Choice | What it breaks |
+|---|---|
+| Fence the holder, as it does | The accepted writes are lost, with EIO (B12). |
+| Go on waiting | S13's 30 minutes. |
+| Fail the next writer's call | The same, but for an error in place of the wait. A [hostile holder](bug-claimed-slow-link-keeps-a-lease.md) keeps the file until an operator comes. |
+| Pass the lease on, and commit the holder's writes later | They would overwrite the next writer's, which were made later and confirmed (B14), and appends would land elsewhere than their callers were told. |
+
+Only confirming each `write` before it returns escapes this, since nothing would then be accepted and unsent. That is `O_SYNC`. A smaller log only lowers the speed at which the bug begins.
+
+**Second reader** A model did not accept that as a proof that no fix exists: the fence is a choice among those four.
 
 **Test** `TestAClientOnAVerySlowLinkLosesNoWriteToARecall` in `client`, marked as expected to fail.

@@ -57,5 +57,22 @@ It was repeated again at 0c42b54e, where snapshots are one point in time, and mo
 
 Mounts with leases pay most. A warm pinned task makes 93 calls to servers for 39.
 
-The largest costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
+And at 35f03d32, where [no open goes by a lease](bug-fix2-rm-follows-an-old-name.md):
+
+| | Mode | ced2b657 | 35f03d32 | Ratio of medians |
+|---|---|--:|--:|--:|
+| The main job's p99 | Leases | 38, 47, 37 | 55, 61, 57 | 1.50 |
+| | Default | 64, 56, 58 | 62, 73, 64 | 1.10 |
+| Its longest save | Leases | 49, 66, 52 | 73, 83, 72 | 1.42 |
+| | Default | 83, 67, 74 | 71, 119, 79 | 1.07 |
+| A first task | Leases | 554, 535, 610 | 1,373, 1,199, 1,524 | 2.48 |
+| | Default | 1,300, 1,259, 1,596 | 1,356, 1,704, 1,401 | 1.08 |
+| | Pinned | 157, 149, 159 | 162, 158, 153 | 1.01 |
+| A third task | Leases | 442, 414, 512 | 1,223, 1,330, 1,437 | 3.01 |
+| | Default | 1,204, 1,239, 1,360 | 1,306, 1,438, 1,359 | 1.10 |
+| | Pinned | 47, 46, 42 | 43, 38, 43 | 0.93 |
+
+So leases now gain such a task almost nothing: it makes 3,015 calls to servers, for 11. Having the shard check the names that a change relied on might win that back, and has not been built.
+
+The other large costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
 The fixes were not timed one by one. Each bug's file has its other costs.

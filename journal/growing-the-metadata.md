@@ -63,7 +63,7 @@ held against a client while any crew lacks a leader, which the timeline tells ea
 
 `TestGrowth` is the seeded simulation with spares, added shards and drains. In half of its seeds a
 node loses its seat after 2 s of silence, so that it is often alive and unaware. We also took out five
-rules, one at a time. Four have a test that then fails. The fifth, refusing batches by tenure, has none:
+rules, one at a time. Each has a test that then fails. That of refusing batches by tenure has to call the receiver itself:
 a former occupant is no longer told the challenge, which shuts it out as well.
 
 ## An idle meta node

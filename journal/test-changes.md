@@ -1205,10 +1205,6 @@ A wait for a lock still has no limit, since no order among its waiters is promis
 The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).
 It still passes remains in which every file gives an error: only the directed tests demand that a kept part can be read.
 
-## A store's test that fails by chance
-
-`TestRotIsFoundAndRepaired/by_the_scrub` counts two repairs in about 3 runs of 100 under the race detector, also at ced2b657, and in 1 of 400 on one thread, as CI runs it.
-The scrub and the repair then both fetch the version. Having the scrub look again at whether it is still damaged did not end that, and was not kept. The test is unchanged.
 ## Locks, pinned tasks and hidden callers
 
 An independent tester of these fixes (a model) asked for the restored reproducers, and found what `inLoneThread` hid. Nobody else has checked the last row.
@@ -1243,3 +1239,82 @@ No second reader has checked these yet.
 | fix-stamped-headers-hide-half-a-take | It now shows the case that is left. frame-history.sh and the property test have the fixed one. The tests of two undone fixes went with them. |
 
 A second reader (a model) found the changes of `TestTopFindsTheBusiestOfACrowd`, of the test of a leftover meta and of two planted bugs as strict as before, by reading. It would also keep the form that stops the other metas.
+
+## Admission and pacing
+
+| Test | Change |
+|---|---|
+| `TestCallersWithoutTLSLeaveDescriptorsForTheDisk` | It counted the connections that were ever answered. The last ones now take turns, so it counts those that still answer at the end, with the same limits. A second reader (a model) found that as strict, and had it demand answers to late callers too. |
+| Those that call `account.pace` or `awaitTurn` | They pass the header by its address. Their budgets have no spare turns, so they no longer bound the rate at a real store. |
+| `TestASavesCallsGoAheadOfALaunch` | New, beside the launch's test that was found less strict. It labels no call, and does not decide when a processor is idle. |
+## The tests of ced2b657 that are gone
+
+| Test | Its successor |
+|---|---|
+| `TestAChangeWaitsForItsUsersFilesAndRootForAll` | `TestAChangeFollowsAnotherUsersMappedWrites`, `TestAChangeWaitsForAFileUntilItIsClosed` |
+| `TestAMappingOfAStuckClientThatMeetsARollbackGetsESTALE` | `TestAMappingOfAStuckClientWritesIntoNoRollback` |
+| `TestARecoveryThatForgetsStripesWhileAStoreIsLost` | `TestParityMakesUpForALostStoreThoughARecoveryForgetsItsStripes`, `TestFsckNamesWhatForgottenStripesHaveTooLittleParityFor` |
+| `TestASilentStoreDoesNotSpeakForLackOfRoom` | `TestAStoreThatNobodyCanCallDoesNotSpeakForLackOfRoom` |
+| `TestReadLeasesAreTakenOnlyWhereClocksRunThroughAPause` | `TestReadLeasesAreTakenOnlyAtTheOperatorsWord` |
+| `TestAPassThatARollbackRemovedIsNotMissedLater` | Cases of the verdict's property test |
+| The seven `TestKernelCache…`, the six of package `kernelcache`, `TestP2TheRenameOfAKeptNameFollowsEarlierWrites` and `TestALoanIsRecalledBeforeItBecomesFalse` | They went with `--kernel-cache`. `TestTheKernelAsksForEveryLiveNameWhateverTheOptions` shows that the option keeps no name. |
+
+The rig of `torture` changed with the system, and in no limit, timing or seed:
+
+- The check's run with `--kernel-cache` keeps its load and rounds without the option.
+- With over five metas it asks for crews of three, as it had, since some rounds need several crews.
+- Its operator accepts a recovery with `--expire-backups`, which is what accepting used to do unasked.
+- The names of two faults come from constants that the judge shares, and one loop of assertions became `wantChecked`.
+
+frame-history.sh called a sequence safe whose last frame alone had a second patch. It now demands "mixed", since a retake of that frame makes the same calls.
+A second reader (a model) checked that, and found the tests that replaced three reproducers of wrong verdicts slightly weaker. They have since got back the stamped take in new directories, and the 30 s and four frames of the render node's race.
+
+## Checks that excused too much
+
+Each of these only adds a demand.
+
+| Weakness | Now |
+|---|---|
+| Surplus bytes could hide a copy that a refilled store lacked. | `fsck` must pass right after the first "healthy". |
+| The tests of a lag of 1 s waited for 20 or 30 s. | Two changes in a row must also show after exactly 1 s, within eight tries. |
+| Nothing checked that `--disk-cache` flips a bit. | A run that flips none is broken. |
+| No test guarded the refusal of a former occupant's batches. | `TestR15ABatchOfAFormerTenureIsRefused`, which fails without it. |
+| The witness of `TestLeases` reads through the code that it checks. | Each of its listings and reads must ask a shard. |
+
+A second reader (a model) agreed with this section and the one before. The witness's check is weak for files, whose lookups alone satisfy it.
+It also read "A stricter judge", and found one rule looser: a followed roamer's `OpenLog` or `Append` may now wait beside a paused mount. No roamer of the load makes those calls.
+
+## Slow simulations run side by side
+
+On 13 crowded cores, package `sim` once ran into the 15 minutes that each package has, since most of its tests run in turn. Four of the slowest now run beside the others.
+They have a simulated clock, so their limits, timing and seeds are the same.
+
+## Pages without the lease
+
+[A writable mapping now waits for a silent holder](bug-promise-short-pause-costs-another-mount-its-write.md), so the tests that need a page without the lease load it read-only and call `mprotect`. A second reader (a model) checked them.
+
+| Test | Verdict |
+|---|---|
+| `TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged`, `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot`, `TestAWriteThatHasBegunWaitsForNoLaterMappedWrite`, `TestAChangeWaitsForAMappedFilesOtherWriterAndASnapshotDoesNot` | As strict. |
+| `TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter` | Not as strict: it passed with `mayOnlyReadLocked` always true. Two more cases now keep the mapping read-only during the fault, as that reader proposed, and fail with that change. |
+| `fixed/fix-load-waits-until-the-upgrade-is-finished` | Narrower, since its mapping is now read-only. The old demand is [an open bug](bug-load-waits-for-an-unreachable-writer.md). |
+| `TestAMapperCanBeKilledDuringAnOutage` | An added `statfs` hid a mount that does not know the free space. It has been taken out again. |
+
+## Tasks' paths, diffs and early lookups
+
+A second reader (a model) found these as strict as before, with three exceptions that have yet to be mended:
+
+- `TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory` no longer has a bystander that does not hold the directory.
+- The successor of the diff's reproducer lacks the case in which an ACL bars the user's group.
+- The successor of the second lookup's reproducer waits far longer than 1.5 s for the kill.
+
+Both reproducers are therefore kept in `testdata/fixed`.
+
+## Drafts that others can read
+
+A second reader (a model) found `drafts_test.go` less strict: another mount may now open a draft, and no test yet shows that a limited mount is refused one. The reader's own runs showed that.
+
+## A test of placement that fails by chance
+
+`TestColumnsStayApartAndEvenThroughALossADrainAndGrowth` failed once in CI's race step, and then in 4 of 2,228 runs that were made to find the cause. A store ends 5.5% below its share, where 5% are promised.
+In the first run that store had 89 groups and columns, so the weight of empty groups has probably taken the place of its bytes. The planner is not yet mended, and the test is unchanged.

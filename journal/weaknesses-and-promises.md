@@ -26,7 +26,7 @@ One developer (a model) did that, by the words of each row. No second reader has
 | A machine with hundreds of addresses stalls those that share its credential. | T4, T5 | [Partly fixed](bug-security-one-machine-fences-its-credential.md) |
 | A machine keeps its credential's stuck mounts out of the list. | O8 | [Partly fixed](bug-stuck-client-is-not-listed.md) |
 | One search climbs through any number of directories. | T8 | [Open](bug-one-search-is-never-split.md) |
-| The guard on rolling back a moved-in tree knows no moves from before it existed, nor those that a recovery has lost. | T20 | Known by reading only. No record of those moves is left. Taking every directory for moved in would refuse owners' ordinary rollbacks, and was not built. |
+| The guard on rolling back a moved-in tree knows no moves from before it existed. | T20 | Those that a recovery has lost are [covered](bug-recovery-forgets-that-a-tree-was-moved-in.md). Known by reading only. No record of those moves is left. Taking every directory for moved in would refuse owners' ordinary rollbacks, and was not built. |
 
 ## They break none
 

@@ -98,15 +98,14 @@ func (r *RecoveryReport) Changes() string {
 		r.RemovedNames, mend.FoundPrefix, r.FoundInodes, r.DeletedSnapshots, r.StoppedRestores)
 }
 
-// whoIsServed is for the time after a recovery, when only the stores may know of a revocation.
-func whoIsServed(status *pb.TimelineStatus) string {
-	if status.RecoveryAwaits != "" {
-		return "with TLS, mounts and commands without a server's credential are served only once most stores have joined or been removed"
-	}
-	return "clients are served"
-}
-
 func (s *survey) noteRecovery(status *pb.TimelineStatus) {
+	if status.Recovery.GetStage() == pb.Recovery_OVER && status.RecoveryAwaits != "" {
+		s.Ill(Trouble{
+			What:     "most stores have not joined since the recovery, and only they may know of a revocation",
+			Response: "rollbacks and clones, and with TLS all mounts and commands without a server's credential, are served only once most stores have joined or been removed",
+			Advice:   "start those stores, or if they are gone for good, remove them with a server's credential",
+		})
+	}
 	switch s.Recovery = reportRecovery(status.Recovery, status); {
 	case s.Recovery == nil:
 	case !s.Recovery.Over:
@@ -121,7 +120,7 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 		s.Ill(Trouble{
 			What: fmt.Sprintf("the recovery of %s, which may have lost confirmed changes, has not been accepted (%s)",
 				s.Recovery.Began.Format(time.RFC3339), s.Recovery.Changes()),
-			Response: whoIsServed(status) + ", but the stores delete nothing, so no space is freed",
+			Response: "the stores delete nothing, so no space is freed",
 			Advice:   "run 'realmfs fsck' and look at the latest work; then run 'realmfs accept-recovery'",
 		})
 		for _, job := range s.Recovery.Stopped {

@@ -40,13 +40,18 @@ func awaitDecoding(ctx context.Context, router *wire.Router, cluster *pb.MapChan
 	if _, err := awaitSpares(ctx, router); err != nil {
 		return err
 	}
-	_, statuses := askStores(ctx, router, cluster)
+	stores, statuses := askStores(ctx, router, cluster)
 	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s.GetUndecodedStripes() > 0 }) {
 		return errors.New("the recovery is not accepted, since some data has yet to be decoded from stripes that it has forgotten: " +
 			"start the stores that are down or remove them, or add stores if the cluster is full, and then run this again")
 	}
 	// Only the stores of a stripe's parity can tell that its other pieces are needed.
-	if slices.Contains(statuses, nil) && slices.ContainsFunc(statuses, hasPieces) {
+	// One that is being drained is given up only where that might wait for the room that accepting frees.
+	awaited, lacksRoom := false, slices.ContainsFunc(stores, (*pb.Store).GetFull)
+	for i, store := range stores {
+		awaited = awaited || statuses[i] == nil && (!store.Draining || !store.Down || !lacksRoom)
+	}
+	if awaited && slices.ContainsFunc(statuses, hasPieces) {
 		return errors.New("the recovery is not accepted, since a store that does not answer may have the parity of stripes that it has forgotten: " +
 			"start the stores that are down or remove them, and then run this again")
 	}

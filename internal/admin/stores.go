@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,7 +139,9 @@ func (s *Stores) askUntil(ctx context.Context, request *pb.ArrangeStoresRequest,
 		request.Stores, request.MapPosition, request.EmptyGroups = s.IDs, uint64(s.cluster.Position), nil
 		if request.What == pb.ArrangeStoresRequest_DRAIN {
 			if err := errors.Join(s.findEmptyGroups(ctx, request), s.findLosses(ctx, request)); err != nil {
-				return err
+				// The timeline can say why a caller is not served. A request about no map changes nothing.
+				_, refusal := ask(ctx, s.router, wire.ArrangeStores, realm.Timeline, &pb.ArrangeStoresRequest{What: request.What, Stores: s.IDs})
+				return cmp.Or(refusal, err)
 			}
 		}
 		change, err := wire.ArrangeStores.Ask(ctx, s.router, realm.Timeline, request)

@@ -73,8 +73,8 @@ It then takes a short look at the names, and warns of frames that are missing, e
 still being written. Only 'realmfs snapshot frames' tells whether it is safe to review.
 
 With --when-complete it first waits until the directory is safe to review, which takes
-a frame range. It then checks the snapshot itself. If a frame was touched in between,
-it deletes that snapshot and waits again. The exit code is 0 only for a safe snapshot.
+a frame range. It then checks the snapshot itself, before that gets its name. If a frame
+was touched in between, it waits again. The exit code is 0 only for a safe snapshot.
 
 It waits for a second take to reach every frame, unless you give --mixed. Until that take
 has written its first frame, the old one is complete: give --since to wait for the new one.`,
@@ -123,7 +123,7 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 	case c.timeout > 0 || c.review.anyGiven():
 		return snapshotReport{}, errors.New("--timeout, --range, --since, --mixed, --ignore and --trust go with --when-complete")
 	}
-	snapshot, err := c.take()
+	snapshot, err := control.CreateSnapshot(c.dir, c.nameNow(), c.flush)
 	if err != nil {
 		return snapshotReport{}, err
 	}
@@ -132,9 +132,7 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 	return report, nil
 }
 
-func (c *creation) take() (client.Snapshot, error) {
-	return control.CreateSnapshot(c.dir, *cmp.Or(c.name, new(client.TimeName(time.Now()))), c.flush)
-}
+func (c *creation) nameNow() string { return *cmp.Or(c.name, new(client.TimeName(time.Now()))) }
 
 func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err error) {
 	if c.options, err = c.review.options(c.dir); err != nil {
@@ -151,10 +149,12 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 	for ctx.Err() == nil {
 		began := time.Now()
 		report, err := c.lookUntil(ctx)
+		// The pause grows with the tree, so that waiting does not keep the servers busy.
+		pause := max(minPause, 3*time.Since(began))
 		if err == nil && report.Ready {
 			var snapshot client.Snapshot
 			snapshot, report, err = c.takeIfSafe()
-			if err != nil || report.Ready {
+			if !errors.Is(err, errChanging) && (err != nil || report.Ready) {
 				return snapshot, err
 			}
 		}
@@ -170,16 +170,15 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 				reminded = time.Now()
 			}
 		}
-		// The pause grows with the tree, so that waiting does not keep the servers busy.
 		select {
-		case <-time.After(max(minPause, 3*time.Since(began))):
+		case <-time.After(pause):
 		case <-ctx.Done():
 		}
 	}
 	return client.Snapshot{}, fmt.Errorf("%s, and it was still waiting for %s", context.Cause(ctx).Error(), lacking)
 }
 
-// errChanging means that something was removed from the live tree during a look at it.
+// errChanging means that something was removed from the live tree during a look at it, or that a draft has gone.
 var errChanging = errors.New("the tree is changing")
 
 // lookUntil is look, but it returns when the context ends, even if the mount does not answer.
@@ -246,13 +245,20 @@ func (c *creation) checkName() error {
 // takeIfSafe takes a snapshot, and keeps it only if it is safe to review. The timeout
 // does not stop it, since that would leave an unchecked snapshot.
 func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
-	snapshot, err := c.take()
+	draft, err := control.OpenDraft(c.dir, c.nameNow(), c.flush)
 	if err != nil {
-		return snapshot, nil, err
+		return client.Snapshot{}, nil, err
 	}
-	report, err := control.Survey(c.dir, snapshot, c.options)
+	defer draft.Close()
+	report, err := control.Survey(c.dir, draft.Snapshot, c.options)
 	if err == nil && report.Ready {
-		return snapshot, report, nil
+		err = draft.Keep()
+	}
+	snapshot := draft.Snapshot
+	if snapshot.Draft && (errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE)) {
+		return snapshot, nil, errChanging
+	} else if snapshot.Draft || err == nil && report.Ready {
+		return snapshot, report, err
 	}
 	if err := control.DeleteSnapshot(c.dir, snapshot); err != nil && !errors.Is(err, syscall.ENOENT) {
 		return snapshot, nil, fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -158,7 +159,7 @@ func (f *credentialFlags) issue(cmd *cobra.Command, grant credential.Grant, file
 	authority, err := f.loadAuthority()
 	if err == nil && len(grant.Paths) > 0 {
 		err = f.target.run(func(network wire.Network, metas []string) error {
-			return resolveSubtrees(cmd.Context(), client.Config{Network: network, Metas: metas, Name: "credential issue"}, &grant)
+			return resolveSubtrees(cmd.Context(), client.Config{Network: network, Metas: metas, Name: "credential issue"}, authority, &grant)
 		})
 	}
 	if err != nil {
@@ -176,7 +177,7 @@ func (f *credentialFlags) issue(cmd *cobra.Command, grant credential.Grant, file
 	return nil
 }
 
-func resolveSubtrees(ctx context.Context, config client.Config, grant *credential.Grant) (err error) {
+func resolveSubtrees(ctx context.Context, config client.Config, authority *credential.Authority, grant *credential.Grant) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveLimit)
 	defer cancel()
 	c, err := client.Connect(ctx, config)
@@ -187,6 +188,12 @@ func resolveSubtrees(ctx context.Context, config client.Config, grant *credentia
 	for i, name := range grant.Paths {
 		grant.Paths[i] = path.Join("/", name)
 		attr, err := c.FS().Stat(ctx, grant.Paths[i])
+		if errors.Is(err, os.ErrNotExist) {
+			if removed := removedSubtrees(ctx, c, authority, grant.Paths[i]); len(removed) == 1 {
+				grant.Subtrees = append(grant.Subtrees, removed[0])
+				continue
+			}
+		}
 		if err != nil {
 			return fmt.Errorf("--subtree is a path from the top of the file system, without the mount point: %w", err)
 		}
@@ -196,6 +203,23 @@ func resolveSubtrees(ctx context.Context, config client.Config, grant *credentia
 		grant.Subtrees = append(grant.Subtrees, realm.Ino(attr.Node.Ino))
 	}
 	return nil
+}
+
+// removedSubtrees returns the directories that credentials with several subtrees have by a path, and that exist no more.
+// A renewal must name them too, or it has other limits, and no running mount can take it up.
+func removedSubtrees(ctx context.Context, c *client.Client, authority *credential.Authority, path string) (removed []realm.Ino) {
+	issued, _ := authority.Issued() // Without that record, the path is just missing.
+	for _, earlier := range issued {
+		i := slices.Index(earlier.Paths, path)
+		if i < 0 || len(earlier.Subtrees) < 2 || slices.Contains(removed, earlier.Subtrees[i]) {
+			continue
+		}
+		attr, err := c.Stat(ctx, client.Node{Ino: uint64(earlier.Subtrees[i])}, client.Latest)
+		if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ESTALE) || err == nil && attr.Links == 0 {
+			removed = append(removed, earlier.Subtrees[i])
+		}
+	}
+	return removed
 }
 
 func (r credentialReport) limits() string {

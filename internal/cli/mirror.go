@@ -21,7 +21,6 @@ type mirrorFlags struct {
 	config mirror.Config
 	name   string
 	every  time.Duration
-	once   bool
 }
 
 func newMirror() *cobra.Command {
@@ -52,10 +51,10 @@ start of a transfer until its copy is taken, all other changes there are refused
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.BoolVar(&f.once, "once", false, "exit when DESTINATION has the newest snapshot, or with 1 at the first failure")
+	flags.BoolVar(&f.config.Once, "once", false, "exit when DESTINATION has the newest snapshot, or with 1 at the first failure")
 	flags.DurationVar(&f.every, "every", 5*time.Second, "look for new snapshots this often")
 	flags.DurationVar(&f.config.Keep, "keep", 0, "delete copies older than this that SOURCE no longer has, unless they are held (default: keep all)")
-	flags.BoolVar(&f.config.Overwrite, "overwrite", false, "keep DESTINATION's own changes in a snapshot, and replace them; counts for the first snapshot sent")
+	flags.BoolVar(&f.config.Overwrite, "overwrite", false, "keep DESTINATION's own changes in a snapshot, and replace them; counts for the first snapshot sent, or with --once for the newest")
 	flags.StringVar(&f.name, "name", "", "hold snapshots under this `NAME`, which no other mirror of these directories may have (default: the two paths)")
 	registerWorkers(cmd, &f.config.Workers)
 	f.daemon.register(cmd)
@@ -82,7 +81,7 @@ func (f *mirrorFlags) run(cmd *cobra.Command) error {
 			return err
 		}
 		defer m.Close()
-		if f.once {
+		if f.config.Once {
 			return mirrorOnce(cmd, m)
 		}
 		m.Run(cmd.Context(), f.every)

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -89,6 +90,8 @@ func (t snapshotTree) Earlier(dir string, ino, parent uint64) (earlier []frames.
 			return nil, err
 		}
 		for _, s := range page {
+			then := then
+			then.dir.Ino = cmp.Or(s.Forerunner, then.dir.Ino)
 			if then.Snapshot, after = s, s.Sequence; s.Sequence < t.snapshot.Sequence {
 				earlier = append(earlier, frames.Snapshot{Tree: newSnapshotTree(t.ctx, then), Snapshot: s})
 			}

@@ -23,6 +23,7 @@ func TestThePageSaysNothingFalse(t *testing.T) {
 	testRollbackAsksAgain(b, s)
 	testRollbackCannotBeCancelled(t, b, s)
 	testRepeatedRollbackKeepsItsUndo(t, b, s)
+	testLongPreviewSaysWhatWillHappen(t, b, s)
 	testDeadStoreIsNotUp(t, b, s)
 	testNewLeaderKnowsOfNoEarlierSaves(t, b, s)
 }
@@ -55,6 +56,16 @@ func testRollbackAsksAgain(b *browser, s *studio) {
 	b.click("[type=submit]")
 	b.await("#outcome", "was rolled back to approved. What")
 	s.wantFile(shot+"/beauty.1001.exr", "good")
+}
+
+func testLongPreviewSaysWhatWillHappen(t *testing.T, b *browser, s *studio) {
+	for n := range 520 {
+		check(t, s.fs.Mkdir(t.Context(), fmt.Sprintf("%s/%c%c", shot, 'a'+n/26, 'a'+n%26), 0o755))
+	}
+	b.click("#rollback")
+	b.await("dialog .preview", " to remove")
+	b.press("Escape")
+	b.until("#dialog", "!e.open")
 }
 
 // interfere has the page's next rollback go through a function, which gets one that sends it.

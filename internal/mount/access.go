@@ -88,7 +88,9 @@ func (p *proofs) take(uid uint32, token uint64) proof {
 // enterClaim answers a lookup with a file that only the claim's group may open, or only its maker.
 func (f *fileSystem) enterClaim(at place, claim control.Claim, who fuse.Owner, out *fuse.EntryOut) {
 	attr := client.Attr{Node: at.Dir.ID, Mode: syscall.S_IFREG | syscall.S_IWGRP, GID: claim.Group, Links: 1}
-	if claim.Writable {
+	if claim.Group == control.Unproved {
+		f.proofs.add(who.Uid, at.Dir.ID, claim, f.dirs.count())
+	} else if claim.Writable {
 		attr.Mode, attr.UID, attr.GID = syscall.S_IFREG|syscall.S_IWUSR, who.Uid, who.Gid
 	}
 	n := f.table.EnterOnce(at, attr)

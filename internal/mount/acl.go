@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +35,7 @@ type toldACL struct {
 	checked acl.List  // and this with those in the latest answer to a GETATTR.
 	removed time.Time // When latest last became empty.
 	masks   uint32    // All the group bits that its mode has had beside an ACL.
+	owners  []uint32  // Two at most of those that it has had since its first ACL.
 }
 
 // fullACL returns a node's access ACL with the entries that repeat the mode.
@@ -45,6 +47,9 @@ func (s *aclState) tell(attr client.Attr) {
 		s.told.CompareAndSwap(nil, &toldACL{})
 	}
 	s.ifEverSet(func(t *toldACL) {
+		if len(t.owners) < 2 && !slices.Contains(t.owners, attr.UID) {
+			t.owners = append(t.owners, attr.UID)
+		}
 		if t.latest != "" && attr.ACL == "" {
 			t.removed = time.Now()
 		}
@@ -112,8 +117,16 @@ func (r *request) accessACL() (list acl.List, err error) {
 
 // mayJudgeByOldMask reports whether the kernel may be checking the caller with a wider mode, from before the ACL was removed.
 func (r *request) mayJudgeByOldMask(mode uint32) (may bool) {
-	r.node.acl.ifEverSet(func(t *toldACL) { may = t.masks&^mode != 0 && (t.latest != "" || time.Since(t.removed) < oldMaskLimit) })
+	isOwner := false
+	r.node.acl.ifEverSet(func(t *toldACL) {
+		may = t.masks&^mode != 0 && (t.latest != "" || time.Since(t.removed) < oldMaskLimit)
+		isOwner = slices.Equal(t.owners, []uint32{r.caller.Uid})
+	})
 	if !may {
+		return false
+	}
+	r.forgetAttr(r.node) // The answer is for this caller alone, so the kernel must not keep it.
+	if isOwner {         // Her checks read no ACL.
 		return false
 	} else if !caller.IsVisible(r.caller.Pid) {
 		reads, _ := r.ask(briefly, func(t caller.Thread) bool { return t.Call().ReadsXattr() })

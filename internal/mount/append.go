@@ -19,7 +19,7 @@ import (
 // All pieces of an append follow the first, whatever size the kernel is told meanwhile. So a piece that continues a possible append is one too.
 //
 // If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes.
-// Beyond an end that another client has lowered, it refuses only one that the host's procfs shows to be an append.
+// In a gap, or beyond an end that another client has lowered, it refuses only one that the host's procfs shows to be an append.
 // It tells the kernel that end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
 
 var errMayAppend = errors.New("a write that may be an append would cover another mount's bytes")
@@ -48,8 +48,10 @@ func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bo
 			}
 		}
 		var err error // Programs that write adjoining ranges send just such a piece.
-		if inGap, err = r.files.get(in.Fh).MayBeGap(r.ctx, in.Offset, int(in.Size)); inGap || err != nil {
+		if inGap, err = r.files.get(in.Fh).MayBeGap(r.ctx, in.Offset, int(in.Size)); err != nil || inGap && !mayBeginCall {
 			return false, err
+		} else if inGap {
+			return false, r.refuseIfAppend(in)
 		}
 		return false, r.refuseUnlessPlain(in)
 	}
@@ -83,6 +85,17 @@ func (r *request) hiddenKindsOfWrite(in *fuse.WriteIn) (plain, appends bool) {
 		return false, false
 	}
 	return r.host.KindsOfWrite(inodeNumber(r.node.ID), in.Offset, lookLimit)
+}
+
+// refuseIfAppend judges a piece at a former end, beyond which another client has left a gap.
+func (r *request) refuseIfAppend(in *fuse.WriteIn) error {
+	plain, appends := r.hiddenKindsOfWrite(in)
+	if appends && !plain {
+		return errMayAppend
+	} else if plain {
+		go r.catchUpPast(r.fileSystem.ctx, r.node, in.Offset) // As in refuseUnlessPlain.
+	}
+	return nil
 }
 
 // refuseUnlessPlain judges a piece that may be an append at a former end, and would cover another client's bytes.

@@ -68,9 +68,6 @@ func joinTime(t time.Time) *int64 {
 	return new(t.UnixNano())
 }
 
-// tickSlack covers the kernel's rounding timeouts up to its clock tick.
-const tickSlack = 25 * time.Millisecond
-
 // tell fills in an answer's attributes, and returns how long the kernel may keep them.
 func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(f.enforceable(attr))
@@ -82,8 +79,6 @@ func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Durati
 		return 0
 	case n.ID.Snapshot != 0:
 		return forever
-	case n.ID == client.Root && f.client.TrustsClocks() && !f.moves.hasStrays():
-		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	case n.ID.IsDir():
 		return 0
 	}
@@ -140,6 +135,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		f.forgetAttr(r.node)
 		return fuse.OK
 	}
+	if status := r.checkCoveredPlace(); !status.Ok() {
+		return status
+	}
 	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return r.stale()
@@ -188,7 +186,7 @@ func (r *request) stat(handle uint64) (client.Attr, error) {
 		attr, err := r.client.Lookup(ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
 		attr.Node = r.node.ID
 		return attr, err
-	} else if r.node.ID == client.Root && r.needsWalk() || r.node.view != nil && !r.node.ID.ReadOnly() {
+	} else if r.node.ID == client.Root || r.node.view != nil && !r.node.ID.ReadOnly() {
 		attr, _, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
 		return attr, err
 	} else if r.node.pages != nil && r.node.pages.IsByChoice(handle) {
@@ -229,6 +227,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	}
 	handle, _ := in.GetFh()
 	r.attribute(handle)
+	r.noteChangeBelow()
 	_, resizes := in.GetSize()
 	if resizes && r.sendsTruncationBack(in) {
 		r.waitsUnlocked = true

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
@@ -46,8 +45,6 @@ var errRemovedDir = errors.New("a change leads through a directory that another 
 // moved it first, and nobody remembers where. A change could succeed only by way of "..", and might then hit the wrong file.
 func (r *request) letIntoRemoved(err error) error {
 	switch {
-	case len(r.coveredViewsHere()) > 0 && !r.systemCall().StatsDescriptor() && !r.checkPlace().Ok():
-		return errWalkAgain
 	case r.table.Parent(r.node) == nil: // This mount has removed it.
 	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.
 		return r.letInAstray()
@@ -62,7 +59,8 @@ func (r *request) seemsToChangeByPath() bool {
 	if caller.IsVisible(r.caller.Pid) || !r.host.ShowsAll() {
 		return r.systemCall().ChangesByPath()
 	}
-	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.Call().ChangesByPath() })
+	// No name leads here, so a path that starts elsewhere cannot pass.
+	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.MayChangeFrom(r.shownFile()) })
 	return changes || !known
 }
 
@@ -75,19 +73,9 @@ func (r *request) letInAstray() error {
 	m, parent := r.moves, r.table.Parent(r.node)
 	m.mu.Lock()
 	maps.DeleteFunc(m.strays, func(_ uint32, s stray) bool { return time.Since(s.since) > walkPatience })
-	m.lastStray = time.Now()
-	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray}
+	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: time.Now()}
 	m.mu.Unlock()
-	if parent != nil && parent.ID == client.Root {
-		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
-	}
 	return nil
-}
-
-func (m *moves) hasStrays() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return time.Since(m.lastStray) <= walkPatience
 }
 
 // hasClimbedAstray precedes each request that can be the first after a "..".

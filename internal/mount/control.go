@@ -31,11 +31,15 @@ type controlled struct {
 	handle uint64 // Of the open directory.
 }
 
-func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
+func (r controlled) prepareSnapshot() error {
 	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
-		return client.Snapshot{}, err
+		return err
 	}
-	if err := r.offerMappedWrites(); err != nil {
+	return r.offerMappedWrites()
+}
+
+func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
+	if err := r.prepareSnapshot(); err != nil {
 		return client.Snapshot{}, err
 	}
 	options.UID = r.caller.Uid

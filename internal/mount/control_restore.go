@@ -2,6 +2,8 @@ package mount
 
 import (
 	"os"
+	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -68,15 +70,27 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 		}
 	}
 	options.Reserve = r.metered(options.Reserve)
+	var cannotTell atomic.Bool
 	if r.caller.Uid != 0 {
-		options.MayList = func(dir client.Attr) bool { return mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK) }
+		lacksGroups := options.Fingerprint == nil && !r.caller.seen && slices.Contains(r.caller.groups, control.Unproved)
+		options.MayList = func(dir client.Attr) bool {
+			may := mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK)
+			if !may && lacksGroups && dir.Mode&0o77 != 0 {
+				cannotTell.Store(true)
+			}
+			return may
+		}
 		// A preview must leave out nothing that the rollback takes back, and no diff what the caller can probably read.
 		options.Mention = func(dir client.Attr) bool {
 			groups := append([]uint32{r.caller.Gid}, r.caller.groups...)
 			return options.Fingerprint != nil || dir.Access().AllowsKnown(r.caller.Uid, groups, fuse.R_OK|fuse.X_OK)
 		}
 	}
-	return r.client.Diff(r.ctx, r.at(name), from, to, options)
+	changes, err := r.client.Diff(r.ctx, r.at(name), from, to, options)
+	if cannotTell.Load() {
+		return nil, control.ErrUnprovedGroups
+	}
+	return changes, err
 }
 
 // mayRollBack asks for more than the right to write, since a rollback changes everyone's files.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path"
@@ -188,7 +189,7 @@ func (r controlled) Past(parent, after uint64, limit int) ([]client.Snapshot, bo
 	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
 		return nil, false, syscall.EACCES
 	}
-	page, more, err := r.client.PastAfter(r.ctx, client.Node{Ino: r.node.ID.Ino}, parent, after, limit)
+	page, more, err := r.client.PastAfter(r.searching(r.ctx), client.Node{Ino: r.node.ID.Ino}, parent, after, limit)
 	if r.node.ID.Snapshot != 0 && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
 		return nil, false, nil // It has been removed since, which a directory with snapshots cannot be.
 	}
@@ -203,12 +204,16 @@ func (r controlled) FrameRule(attribute string, sequence uint64, kept bool) (dec
 	var snapshot client.Snapshot
 	_, err = r.dir(fuse.X_OK)
 	if err == nil && sequence != 0 {
-		snapshot, err = r.snapshot(sequence)
+		if snapshot, err = r.snapshot(sequence); kept && errors.Is(err, syscall.ENOENT) {
+			if snapshot, err = r.client.Forerunner(r.searching(r.ctx), r.node.ID, sequence); err == nil {
+				err = r.checkGuards(snapshot)
+			}
+		}
 	}
 	if err != nil {
 		return nil, err
 	} else if kept {
-		return r.client.KeptXattr(r.ctx, r.node.ID, snapshot, attribute)
+		return r.client.KeptXattr(r.ctx, client.Node{Ino: cmp.Or(snapshot.Forerunner, r.node.ID.Ino)}, snapshot, attribute)
 	}
 	return r.client.InheritedXattr(r.ctx, r.node.ID, snapshot, attribute)
 }

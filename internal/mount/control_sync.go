@@ -19,12 +19,12 @@ func (r controlled) SetHistory(name string, history client.History) error {
 	return r.asOwnerOf(name, func(ctx context.Context, file client.Node) error { return r.client.SetHistory(ctx, file, history) })
 }
 
-// asOwnerOf allows a change to those who could chmod the file.
+// asOwnerOf allows a change to those who could chmod the file, or the directory itself if the name is empty.
 func (r controlled) asOwnerOf(name string, change func(context.Context, client.Node) error) error {
-	if _, err := r.dir(fuse.X_OK); err != nil {
-		return err
+	file, err := r.dir(fuse.X_OK)
+	if err == nil && name != "" {
+		file, err = r.client.Lookup(r.ctx, client.Place{Dir: r.node.ID, Name: name})
 	}
-	file, err := r.client.Lookup(r.ctx, client.Place{Dir: r.node.ID, Name: name})
 	if err != nil {
 		return err
 	}

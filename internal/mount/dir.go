@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -25,6 +27,8 @@ type listing struct {
 
 	shelf     *shelf // If set, it has the names and the entries.
 	shelvedAt int64
+
+	draft atomic.Pointer[draft]
 }
 
 type listed struct {
@@ -55,7 +59,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 		after = l.entry(len(l.entries) - 1).Name
 	}
 	page, err := r.list(after, attrs)
-	if err != nil {
+	if err := cmp.Or(r.refuseListingIfSetAside(), err); err != nil {
 		return err
 	}
 	if len(l.entries) == 0 {
@@ -157,7 +161,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	f.table.Release(f.table.Node(in.NodeId), false)
-	f.dirs.take(in.Fh)
+	f.dirs.take(in.Fh).setDraft(nil)
 	f.releaseTask(in.Fh)
 	f.receivers.remove(in.Fh)
 }

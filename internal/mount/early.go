@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
@@ -62,7 +63,7 @@ func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status 
 // GetAttr shows root a stand-in, since mount, umount and a boot all stat mount points.
 // Others wait: the kernel would judge their rights by it. It is never cached.
 func (l *lobby) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if in.Uid == 0 && !l.isOpen() && !l.walksAgain.has(in.Pid) {
+	if in.Uid == 0 && !l.isOpen() && !l.walksAgain.has(in.Pid) && l.mayUseStandIn(&in.InHeader) {
 		out.Attr = kernelAttr(client.Attr{Node: client.Root, Mode: syscall.S_IFDIR | 0o700, Links: 1})
 		return fuse.OK
 	}
@@ -82,18 +83,25 @@ func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string
 		return l.fileSystem.Lookup(interrupt, in, name, out)
 	}
 	// A second lookup of the name would wait for this one in the kernel, where no kill ends that. So this caller must wait in GetAttr.
-	if !l.isOpen() && !l.walksAgain.has(in.Pid) && l.wouldWalkAgain(in) {
+	if !l.isOpen() && !l.walksAgain.has(in.Pid) && wouldWalkAgain(l.callOf(in)) {
 		l.walksAgain.add(in.Pid)
 		return fuse.Status(syscall.ESTALE)
 	}
 	return l.after(in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
 }
 
-// wouldWalkAgain is false of the calls that make or remove a name. The kernel passes on their last lookup's ESTALE.
-func (l *lobby) wouldWalkAgain(in *fuse.InHeader) bool {
-	r := request{fileSystem: l.fileSystem, caller: requester{Caller: in.Caller}}
-	return !r.systemCall().MayRename()
+func (l *lobby) callOf(in *fuse.InHeader) caller.SystemCall {
+	return (&request{fileSystem: l.fileSystem, caller: requester{Caller: in.Caller}}).systemCall()
 }
+
+// mayUseStandIn keeps a call from reaching a lookup that could not be sent back.
+func (l *lobby) mayUseStandIn(in *fuse.InHeader) bool {
+	call := l.callOf(in)
+	return call == caller.Unknown || wouldWalkAgain(call)
+}
+
+// wouldWalkAgain is false of the calls that make or remove a name. The kernel passes on their last lookup's ESTALE.
+func wouldWalkAgain(call caller.SystemCall) bool { return call.OnlyLooks() || !call.MayRename() }
 
 func (l *lobby) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.OpenDir(interrupt, in, out) })

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -28,6 +29,12 @@ func (r *request) checkGuards(snapshot client.Snapshot) error {
 	return err
 }
 
+// searching keeps a forerunner from telling the caller what a closed directory has.
+func (r *request) searching(ctx context.Context) context.Context {
+	who := r.caller
+	return client.SearchingIf(ctx, func(dir client.Attr) bool { return mayAccess(who, dir, fuse.X_OK) })
+}
+
 // checkInherited is checkGuards for a name in .snap. The kernel keeps no such name, so
 // every caller comes here.
 func (r *request) checkInherited(ctx context.Context, name string, found client.Node) error {
@@ -35,15 +42,15 @@ func (r *request) checkInherited(ctx context.Context, name string, found client.
 	if !mayBeInherited || found.Snapshot == 0 || r.caller.Uid == 0 {
 		return nil
 	}
-	sequence, dir, err := r.client.SnapshotAt(ctx, client.Place{Dir: r.node.ID, Name: name})
+	snapshot, err := r.client.EntryAt(r.searching(ctx), client.Place{Dir: r.node.ID, Name: name})
 	if err != nil {
 		return err
-	} else if sequence != found.Snapshot { // The name has passed to another since.
+	} else if snapshot.Sequence != found.Snapshot || cmp.Or(snapshot.Forerunner, r.node.ID.Ino) != found.Ino { // The name has passed to another since.
 		return syscall.ENOENT
 	}
 	inWalk := *r
 	inWalk.ctx = ctx
-	return inWalk.checkGuards(client.Snapshot{Sequence: sequence, Dir: dir})
+	return inWalk.checkGuards(snapshot)
 }
 
 // pathFinder tells which paths from the root a caller could walk, for listings of paths.

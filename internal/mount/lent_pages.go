@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -15,6 +16,9 @@ import (
 // givingWayTime is ample for a node's work to end, if it needs no fill.
 const givingWayTime = 40 * time.Millisecond
 
+// maxWaitingReadAheads leaves most of the kernel's background requests to other files.
+const maxWaitingReadAheads = 32
+
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
 	node, pages := r.node, spans.At(offset, buffer)
@@ -22,7 +26,7 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	n, err := node.pages.Fill(r.ctx, pages, func() (_ int, err error) {
 		if node.mapped.IsMappable() {
 			r.noteMapper()
-			if node.pages.Stall(pages, func() { err = r.beginFill(file) }); err != nil {
+			if node.pages.Stall(pages, func() { err = r.beginFillOf(file, pages) }); err != nil {
 				return 0, err
 			}
 			defer file.EndFill()
@@ -36,6 +40,26 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 		node.mapped.Filled(offset, buffer, basis)
 	}
 	return n, err
+}
+
+// beginFillOf fails a read-ahead that would be one too many to wait for a lease. The kernel then asks
+// for each page that a program needs, alone and in the foreground.
+func (r *request) beginFillOf(file *client.File, pages spans.Span) error {
+	if pages.End-pages.Start <= spans.PageSize {
+		return r.beginFill(file)
+	}
+	select {
+	case r.readAheads <- struct{}{}:
+		defer func() { <-r.readAheads }()
+		return r.beginFill(file)
+	default:
+	}
+	atOnce := make(chan struct{})
+	close(atOnce)
+	if err := file.BeginFill(client.ForMapper(r.ctx, r.mapper()), atOnce); !errors.Is(err, client.ErrGaveWay) {
+		return err
+	}
+	return syscall.EAGAIN
 }
 
 // beginFill gives way to a remount's hold, or mounts that take turns at a file would never leave a still moment. But a hold

@@ -45,6 +45,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		err = r.checkInherited(ctx, name, attr.Node)
 	}
 	if err == nil {
+		err = r.precedeUnseenTruncation(attr.Node)
+	}
+	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
 	}
@@ -74,6 +77,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// A directory's locks are on its node. A rename must not find one node under both its names, and nobody follows what is set aside.
 	if attr.IsDir() && !attr.Node.ReadOnly() && !realm.IsHalfDone([]byte(at.Name), r.client.Era()) {
+		r.table.FollowReturn(at, attr.Node)
 		r.table.FollowRename(at, attr.Node, func(n *node) bool { return n.canMove() && !isOwnThread(r.caller.Pid) && !r.systemCall().MayRename() })
 	}
 	if attr.IsDir() || attr.Node.ReadOnly() {
@@ -102,7 +106,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	switch {
 	case err != nil:
 		return err
-	case len(lost) > 0 && (len(others) <= maxOtherNames || isEndpoint(attr)) && !r.systemCall().MayRename():
+	case len(lost) > 0 && (len(others) <= maxOtherNames || isEndpoint(attr) || attr.Links > 1 && r.table.IsOpen(known)) && !r.systemCall().MayRename():
 		checked = inodes.LinkState{} // The node may be in use without a handle: by O_PATH, or as a socket or a FIFO.
 	case len(lost) > 0 && r.table.RetireUnlessOpen(known):
 		checked = inodes.LinkState{}

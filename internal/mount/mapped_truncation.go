@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
 // The kernel writes no page of a file back while it waits for the answer to a truncation, which must still follow
@@ -20,6 +21,18 @@ func (r *request) sendsTruncationBack(in *fuse.SetAttrIn) bool {
 	}
 	r.secondWalks.take(in.Pid) // Or the thread's next change would pass for a second walk.
 	return !r.secondTruncations.take(in.Pid) && in.Size > 0 && r.node.mapped.MayHaveWrites() && r.systemCall().Number == unix.SYS_TRUNCATE
+}
+
+// precedeUnseenTruncation is for a lookup that has found a file. A call that cannot be traced is not sent back, so it waits here, whatever it is.
+func (r *request) precedeUnseenTruncation(file client.Node) error {
+	if r.mappings.IsEmpty() || !r.self.pinned.isOpen() { // Without that, the pages would have to be dropped.
+		return nil
+	}
+	n := r.table.Usual(file)
+	if n == nil || !n.mapped.MayHaveWrites() || r.systemCall() != caller.Unknown {
+		return nil
+	}
+	return r.awaitMappedWritesFor(mapped.Change{Only: &n.mapped, SkipsOtherWriters: true, GivesUp: r.client.LacksRoom})
 }
 
 // noteIfTruncating accompanies ESTALE. The kernel repeats a truncation only once, but that of another call must not count.

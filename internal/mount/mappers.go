@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,6 +25,57 @@ func (r *request) mapsForWriting(limit time.Duration) (maps, known bool) {
 	return within(limit, func() (bool, bool) { return caller.MapsForWriting(thread, device, inode) })
 }
 
+// mapperSearch is the latest search of all processes for a node's writable mappings. Its fills share that.
+type mapperSearch struct {
+	mu      sync.Mutex // It is held during a search.
+	found   bool
+	expires time.Time
+}
+
+// searchOneIn is the part of the time that those searches may take.
+const searchOneIn = 5
+
+// mayBeMappedForWriting asks the same of every process, and is true in doubt. The caller and those
+// that have opened the file are looked at each time, and the others only now and then.
+func (r *request) mayBeMappedForWriting(byMappableHandle bool) bool {
+	procfs, device, inode, search := r.host, r.kernel.Number(), inodeNumber(r.node.ID), &r.node.mapperSearch
+	r.acquire(&search.mu)
+	defer search.mu.Unlock()
+	if search.found && time.Now().Before(search.expires) {
+		return true
+	}
+	showsAll, suspects := procfs.ShowsAll(), append(r.mappableOpeners(), r.caller.Pid)
+	if !showsAll {
+		procfs = "/proc"
+	}
+	mayMap := func(thread uint32) bool {
+		maps, known := caller.MapsForWriting(thread, device, inode)
+		return maps || !known && !showsAll
+	}
+	r.kernel.Relieve()
+	if maps, known := within(lookLimit, func() (bool, bool) { return slices.ContainsFunc(suspects, mayMap), true }); maps || !known {
+		return true
+	}
+	if began := time.Now(); began.After(search.expires) || byMappableHandle && !caller.IsVisible(r.caller.Pid) {
+		maps, known := within(lookLimit, func() (bool, bool) { return procfs.MapsForWriting(device, inode), true })
+		search.found, search.expires = maps || !known, began.Add(searchOneIn*time.Since(began))
+	}
+	return search.found
+}
+
+// mappableOpeners returns the processes that have opened the request's node for reading and writing.
+func (r *request) mappableOpeners() (processes []uint32) {
+	for _, handle := range r.node.pages.MappableHandles() {
+		if entry, isOpen := r.audiences.Load(handle); isOpen {
+			a := entry.(*audience)
+			a.mu.Lock()
+			processes = append(processes, a.crew[:min(1, len(a.crew))]...)
+			a.mu.Unlock()
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(processes)))
+}
+
 // hostSearchPause is the time between one fill's searches of the host's procfs.
 const hostSearchPause = 2 * time.Second
 
@@ -31,10 +83,7 @@ const hostSearchPause = 2 * time.Second
 func (r *request) mapper() client.Mapper {
 	searched := time.Now()
 	return client.Mapper{
-		IsWritable: func() bool {
-			maps, known := r.mapsForWriting(lookLimit)
-			return maps || !known
-		},
+		IsWritable: r.mayBeMappedForWriting,
 		HasEnded: func() bool {
 			if caller.IsVisible(r.caller.Pid) || time.Since(searched) < hostSearchPause {
 				return false

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -8,6 +9,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // A marker ends a run (runs.go). The mount removes an extended attribute that no file has, through a
@@ -29,6 +31,8 @@ const (
 	surelyStalledAfter = 10 * stalledAfter
 	// glanceLimit bounds a look in procfs, during which the client's lock is held.
 	glanceLimit = 20 * time.Millisecond
+	// sourcesFor is how long the result of a look for a write's sources counts.
+	sourcesFor = 200 * time.Millisecond
 )
 
 // marker is the search for a run's end.
@@ -39,6 +43,12 @@ type marker struct {
 	failed bool
 
 	glancing bool // A look in procfs is under way.
+
+	// The latest look for the write's sources counts until then, while the run still ends there.
+	sources      caller.Sources
+	sourcesUntil time.Time
+	sourcesEnd   uint64
+	seeksSources bool // The next is under way.
 }
 
 // FindEnd implements client.Run.
@@ -140,27 +150,35 @@ func (c *run) startByProcfs() (start uint64, found bool) {
 	return call.Offset, found
 }
 
-// AwaitsSource implements writelog.Sourced. Where procfs does not show the call, a marker that cannot pass it has to tell.
-func (c *run) AwaitsSource() (awaits bool) {
-	var end uint64
-	var askProcfs bool
-	isBetweenPieces := func() bool { return c.node.runs.current == c && c.inFlight == 0 }
+// AwaitsSource implements writelog.Sourced. Only where procfs hides the call, and not where it is slow, does it guess from a marker that cannot pass.
+func (c *run) AwaitsSource(file realm.Ino, mayGuess bool) (awaits bool) {
 	c.locked(func() {
+		if c.node.runs.current != c || c.inFlight > 0 {
+			return
+		}
 		m, patience := &c.marker, surelyStalledAfter
 		if c.expectsPieceLocked() {
 			patience = stalledAfter
 		}
-		awaits = isBetweenPieces() && !m.sent.IsZero() && min(time.Since(m.sent), time.Since(c.answered)) >= patience
-		end, askProcfs = c.end, isBetweenPieces() && !awaits && caller.IsVisible(c.thread) && !m.glancing
-		m.glancing = m.glancing || askProcfs
+		switch hasLooked := m.sourcesEnd == c.end && time.Now().Before(m.sourcesUntil); {
+		case !caller.IsVisible(c.thread), hasLooked && m.sources.IsHidden:
+			awaits = mayGuess && !m.sent.IsZero() && min(time.Since(m.sent), time.Since(c.answered)) >= patience
+		case hasLooked:
+			awaits = slices.Contains(m.sources.Inodes, inodeNumber(client.Node{Ino: uint64(file)}))
+		case !m.seeksSources:
+			m.seeksSources = true
+			go c.findSources(c.end) // It ends with the write at the latest.
+		}
 	})
-	if !askProcfs {
-		return awaits
-	}
-	call, isWrite := within(glanceLimit, func() (caller.Write, bool) {
-		defer c.locked(func() { c.marker.glancing = false })
-		return caller.CurrentWrite(c.thread)
-	})
-	c.locked(func() { awaits = isWrite && call.Inode == inodeNumber(c.node.ID) && isBetweenPieces() && c.end == end })
 	return awaits
+}
+
+func (c *run) findSources(end uint64) {
+	sources := caller.SourcesOf(c.thread, c.fs.kernel.Number(), inodeNumber(c.node.ID))
+	c.locked(func() {
+		m := &c.marker
+		if m.seeksSources = false; !sources.Runs {
+			m.sources, m.sourcesUntil, m.sourcesEnd = sources, time.Now().Add(sourcesFor), end
+		}
+	})
 }

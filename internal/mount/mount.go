@@ -106,10 +106,11 @@ type fileSystem struct {
 	relinks       expectedCalls[linkCall]
 	lookedUp      lookupTimes
 
-	mappings mapped.Set
-	ownOpens ownOpens
-	markers  chan struct{} // Has an element for each marker on its way (marker.go).
-	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
+	mappings   mapped.Set
+	ownOpens   ownOpens
+	markers    chan struct{} // Has an element for each marker on its way (marker.go).
+	readAheads chan struct{} // Has one for each read-ahead that may wait for a lease (lent_pages.go).
+	stalls     atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
 	whileLocked  sync.Map   // Has a func() for the name of each marker that is to keep its inode locked (kernel_inode.go).
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (permissions.go).
@@ -183,6 +184,7 @@ func newLobby(ctx context.Context, dir string, config Config) *lobby {
 		tasks:         newTasks(),
 		moves:         newMoves(),
 		markers:       make(chan struct{}, maxMarkers),
+		readAheads:    make(chan struct{}, maxWaitingReadAheads),
 		remounts:      remounts{wanted: make(chan *os.File, 1)},
 	}
 	f.table = inodes.NewTable(f.newNode)

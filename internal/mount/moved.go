@@ -52,11 +52,10 @@ const (
 type moves struct {
 	places chan struct{} // Has an element for each guide that walks.
 
-	mu        sync.Mutex
-	guides    map[uint32]*guide // By their threads.
-	strays    map[uint32]stray  // By their threads (climb.go).
-	lastStray time.Time
-	renames   int // Counts those between directories.
+	mu      sync.Mutex
+	guides  map[uint32]*guide // By their threads.
+	strays  map[uint32]stray  // By their threads (climb.go).
+	renames int               // Counts those between directories.
 }
 
 func newMoves() *moves {

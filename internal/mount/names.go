@@ -105,6 +105,9 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.doubtLinks(victim)
 		f.table.Move(victim, place{})
 	}
+	if err == nil && dir {
+		f.table.NoteRemoval(at)
+	}
 	return r.status(err)
 }
 
@@ -140,6 +143,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if flags != client.Exchange {
 		from = place{}
 		f.doubtLinks(target)
+	}
+	if flags == 0 {
+		f.table.NoteRemoval(to)
 	}
 	f.table.Move(target, from)
 	f.table.Move(source, to)

@@ -41,7 +41,6 @@ type node struct {
 	finders finders
 
 	permissions heldPermissions
-	maker       atomic.Uint32 // One more than the thread whose open has made the file, until the kernel has checked that open.
 
 	acl       aclState
 	mapped    mapped.File
@@ -52,6 +51,7 @@ type node struct {
 	ownCalls atomic.Int32 // The mount's own system calls on it that are under way (remount.go).
 
 	givesWaySince atomic.Pointer[time.Time] // Its fills, to a hold (lent_pages.go).
+	mapperSearch  mapperSearch
 
 	clearedIn atomic.Uint64 // Of a directory: an era in which it may be served (set_aside.go).
 

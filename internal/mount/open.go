@@ -137,7 +137,6 @@ func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *f
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.Forget(r.node.Number, 1)
 	} else if file.Created() {
-		r.node.maker.Store(in.Pid + 1)
 		r.noteMade()
 	}
 	return r.endOpen(err)

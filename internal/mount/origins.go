@@ -121,6 +121,12 @@ func (all *finders) add(t *task) {
 	all.tasks = append(slices.DeleteFunc(all.tasks, func(other *task) bool { return other == t || other.Ended() }), t)
 }
 
+func (all *finders) all() []*task {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Clone(all.tasks)
+}
+
 func (all *finders) origin() *client.Origin {
 	all.mu.Lock()
 	defer all.mu.Unlock()

@@ -17,7 +17,8 @@ import (
 // accessFor makes a live file's handle direct, with three exceptions. Before Linux 6.6 the kernel
 // refuses a shared mapping of a direct handle, so there those that can read are cached.
 // Under O_SYNC only a cached write() has an end that can be recognised: an fsync follows it.
-// And one that can map a file whose mapping is in use must not break rule 5 by an mmap.
+// And one that can map a file whose mapping is in use must not break rule 5 by an mmap. That is
+// not so while another client has the lease, for which a cached read would have to wait.
 //
 // A read-only handle may also be cached by choice (see prefersPages).
 func (r *request) accessFor(flags uint32) pagecache.Access {
@@ -25,7 +26,7 @@ func (r *request) accessFor(flags uint32) pagecache.Access {
 	cached := r.node.ID.ReadOnly() ||
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
-		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID)
+		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID) && !r.client.HasOtherWriter(r.node.ID)
 	byChoice := !cached && mode == syscall.O_RDONLY && r.prefersPages(flags)
 	return pagecache.Access{
 		Direct: !cached && !byChoice, ByChoice: byChoice, Mappable: mode == syscall.O_RDWR,

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -184,13 +183,10 @@ func (r *request) settlePermissions(n *node) error {
 // mayBeJudgedByLag reports whether a file's recent attributes may be too old for the request. A descriptor may
 // lag in what it shows, but a call that comes by one, with no lookup, must still be judged by the latest permissions.
 func (r *request) mayBeJudgedByLag(attr client.Attr) bool {
-	isMaker := r.node.maker.Swap(0) == r.caller.Pid+1
-	if isMaker || r.needsWalk() || attr.IsDir() || attr.Node.ReadOnly() || r.caller.Uid == 0 {
+	if r.needsWalk() || attr.IsDir() || attr.Node.ReadOnly() {
 		return false
 	}
-	var watch caller.Watch
-	defer watch.Close()
-	return !watch.SystemCall(r.caller.Pid).IsStat()
+	return !r.ownWalker().watch.SystemCall(r.caller.Pid).IsStat()
 }
 
 // isOwnThread sends no signal.

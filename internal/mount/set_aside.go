@@ -19,8 +19,12 @@ func (r *request) refuseIfSetAside(at client.Place, eraBefore uint64) (err error
 	}
 	parent, way := r.table.Parent(r.node), r.table.NamesUpFrom(r.node)
 	for at != (client.Place{}) {
-		if realm.IsHalfDone([]byte(at.Name), era) && !slices.Contains(way, at.Name) {
+		if isAside := realm.IsHalfDone([]byte(at.Name), era); isAside && !slices.Contains(way, at.Name) {
 			return errWalkAgain
+		} else if isAside { // The client has a like rule, and a remount has made it forget the kernel's lookup.
+			if _, err := r.client.Lookup(r.ctx, at); err != nil && !isGone(err) {
+				return err
+			}
 		}
 		if at.Dir == client.Root || parent != nil && parent.ID == at.Dir && parent.clearedIn.Load() == era {
 			break
@@ -31,4 +35,17 @@ func (r *request) refuseIfSetAside(at client.Place, eraBefore uint64) (err error
 	}
 	r.node.clearedIn.Store(eraBefore)
 	return nil
+}
+
+// refuseListingIfSetAside is for a directory that is already open, about which the kernel asks nothing else.
+func (r *request) refuseListingIfSetAside() error {
+	era := r.client.Era()
+	if !r.node.canMove() || r.node.clearedIn.Load() == era {
+		return nil
+	}
+	_, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest)
+	if err != nil {
+		return err
+	}
+	return r.refuseIfSetAside(at, era)
 }

@@ -123,7 +123,7 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 		n.standIn = &standIn{r.table.Find(saved.StandIn.Usual), saved.StandIn.FormerNames}
 	}
 	if n.acl.lastAsked.Store(saved.ACLAsked); saved.ACL != nil {
-		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed, masks: 0o070})
+		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed, masks: 0o070, owners: []uint32{0, 1}})
 	}
 	n.finders.outside.Store(saved.FoundOutside)
 	for _, number := range saved.Finders {
@@ -188,8 +188,7 @@ func (r restorer) restoreCalls(saved callsState) {
 	r.secondWalks.mustWait, r.walkers.hidden = saved.SecondWalks, r.client.BeginWalk(client.Root)
 	r.secondTruncations.mustWait = maps.Clone(saved.SecondWalks)
 	for thread, s := range saved.Strays {
-		r.moves.lastStray = time.Now()
-		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray}
+		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, time.Now()}
 	}
 	r.proofs.byUser = map[uint32][]*proof{}
 	for _, p := range saved.Proofs {

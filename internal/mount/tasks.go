@@ -53,7 +53,7 @@ type task struct {
 
 	live         []uint64 // The directories in which it writes, and the files that it has inherited for writing.
 	displaced    string   // A live directory that it has used after the path had ceased to lead there (view_places.go).
-	changedBelow sync.Map // Has the client.Node of each live directory in whose subdirectories it has made changes.
+	changedBelow sync.Map // Has the client.Node of each live directory below which it has made changes.
 	rolledBack   bool     // A rollback has cost it writes.
 
 	sources  map[string]offer

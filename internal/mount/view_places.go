@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"path"
 	"slices"
 	"syscall"
@@ -71,6 +70,22 @@ func (r *request) checkPlace() fuse.Status {
 	return fuse.OK
 }
 
+// checkCoveredPlace is for the request for attributes that precedes each lookup. The lookup itself must not fail: the names in a covered
+// view's directory are everybody's, and the kernel would drop that one, with all that is mounted below it.
+func (r *request) checkCoveredPlace() fuse.Status {
+	if len(r.coveredViewsHere()) == 0 || r.ownWalker().watch.SystemCall(r.caller.Pid).StatsDescriptor() {
+		return fuse.OK
+	}
+	status := r.checkPlace()
+	if status.Ok() && r.node.canMove() && r.table.IsDisplaced(r.node) {
+		// It has been away and is back. The task's own paths end at the bind, so a guide must look its name up again.
+		if _, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest); err == nil {
+			_, _ = r.followBriefly(at) // The next use tries again.
+		}
+	}
+	return status
+}
+
 func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
 	for _, step := range way {
 		attr, err := r.client.Lookup(r.ctx, step.At)
@@ -90,18 +105,21 @@ func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
 	return fuse.OK
 }
 
-// noteChangeBelow follows attribute for a change. That may start in a working directory below a live one, and so pass no checkPlace.
+// noteChangeBelow follows attribute for a change. That may come by a descriptor, or start in a working directory below a live one, and so pass no checkPlace.
 func (r *request) noteChangeBelow() {
 	if len(r.origin.Tasks) == 0 {
 		return
 	}
-	var t *task
+	authors := r.node.finders.all() // A hidden caller may be any of them.
 	if caller.IsVisible(r.caller.Pid) {
-		t, _ = r.callersTask()
+		t, _ := r.callersTask()
+		authors = []*task{t}
 	}
-	for n, depth := r.table.Parent(r.node), 0; n != nil && depth <= realm.MaxDepth; n, depth = r.table.Parent(n), depth+1 {
-		if t = cmp.Or(t, n.task.Load()); t != nil && (depth > 0 || r.node.ID.IsDir()) && slices.Contains(t.live, n.ID.Ino) {
-			t.changedBelow.LoadOrStore(n.ID, true)
+	for n, depth := r.node, 0; n != nil && depth <= realm.MaxDepth; n, depth = r.table.Parent(n), depth+1 {
+		for _, t := range append(authors, n.task.Load()) {
+			if t != nil && slices.Contains(t.live, n.ID.Ino) {
+				t.changedBelow.LoadOrStore(n.ID, true)
+			}
 		}
 	}
 }

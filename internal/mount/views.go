@@ -102,8 +102,7 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 		r.enterFixed(at, source{attr, &view{attr: attr}}, out)
 		return fuse.OK, true
 	} else if dir == nil {
-		status = r.checkPlace()
-		return status, !status.Ok()
+		return fuse.OK, false
 	}
 	if dir.task == nil {
 		entry, found := r.tasks.source(dir.attr.UID, cmp.Or(r.table.Parent(at.Dir), at.Dir), at)

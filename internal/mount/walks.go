@@ -26,7 +26,7 @@ import (
 //     is no mount point of the caller and in which its call cannot have started, and for a file of which nobody can have a descriptor.
 //  4. An open that has made a file goes on to check its permissions. The answer to the create will do for that.
 //
-// A mount that does trust its clocks walks so only for a call that may lead to a change, since its operator can be wrong.
+// A mount that does trust its clocks walks so too, since its operator can be wrong, unless the call is known to lead to no change by a name.
 
 // maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
 const maxWalkers = 256
@@ -101,8 +101,8 @@ func (r *request) ownWalker() *walker {
 	}
 	w := r.walkers.take(r.caller.Pid)
 	if r.walker = w; r.client.TrustsClocks() {
-		// The kernel keeps the root's attributes on such a mount, so rule 1 does not hold there.
-		if w.mayChange = w.watch.SystemCall(r.caller.Pid).MayLeadToChange(); !w.mayChange || r.node.ID == client.Root {
+		call := w.watch.SystemCall(r.caller.Pid)
+		if w.mayChange = !call.OnlyLooks() && (r.node.ID.IsDir() || !call.UsesContents()); !w.mayChange {
 			w.checked, w.found, w.made = nil, nil, nil
 		}
 	}
@@ -163,9 +163,6 @@ func (r *request) checkedContext() context.Context {
 	if r.caller.Pid == 0 {
 		r.walkers.hiddenMu.Lock()
 		defer r.walkers.hiddenMu.Unlock()
-		if r.client.TrustsClocks() && r.node.ID == client.Root { // Rule 1 does not hold there (see ownWalker).
-			r.walkers.hidden = r.client.BeginWalk(r.node.ID)
-		}
 		walk = new(r.walkers.hidden)
 	} else {
 		w := r.ownWalker()

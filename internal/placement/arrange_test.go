@@ -149,6 +149,24 @@ func TestNoGroupMovesToAStoreThatItWouldFill(t *testing.T) {
 	}
 }
 
+func TestADeadStoreNeedsRoomOnlyForWhatItStillHas(t *testing.T) {
+	for _, c := range []struct{ replaced, unaccepted, granted bool }{{true, false, true}, {false, false, false}, {false, true, true}} {
+		f := newRacks(t, 4, 1)
+		last := f.health()[1].Status
+		if !c.replaced {
+			f.policy.OutAfter = MaxWait
+		}
+		f.silent[1] = true
+		f.settle()
+		f.free, f.policy.Unaccepted = 0, c.unaccepted
+		health := f.health()
+		health[1] = Health{Status: last, Silent: MinOutAfter}
+		if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: drain, Stores: []uint32{1}, MapPosition: uint64(f.Position)}, f.policy); (err == nil) != c.granted {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
 func TestDrainsThatCannotBeFinishedAreRefused(t *testing.T) {
 	f := newRacks(t, 3, 2)
 	f.arrange("no store 7", drain, 7)

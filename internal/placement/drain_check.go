@@ -27,7 +27,7 @@ func checkDrain(m *Map, health map[uint32]Health, request *pb.ArrangeStoresReque
 		proposed.Stores[id-1].Draining = true
 	}
 	p := newPlanner(proposed, health)
-	if err := cmp.Or(p.checkLastCopies(request), checkRest(m, health, request.Stores)); err != nil {
+	if err := cmp.Or(p.checkLastCopies(request), checkRest(m, health, request.Stores, p.toMove(health, policy))); err != nil {
 		return err
 	}
 	// Repair replaces a dead store wherever it can, and the coded data then moves to a width that fits.
@@ -72,15 +72,31 @@ func (p *planner) checkLastCopies(request *pb.ArrangeStoresRequest) error {
 	return nil
 }
 
+// toMove returns the bytes for which the drains need room now. Repair may have replaced a dead store since its last report.
+// What is left of it can wait for the room that accepting a recovery frees, since that waits for its drain to begin.
+func (p *planner) toMove(health map[uint32]Health, policy Policy) (bytes uint64) {
+	for _, store := range p.Present() {
+		if store.Draining && !store.Down {
+			bytes += health[store.Id].Status.GetStoredBytes()
+		}
+	}
+	for _, g := range p.all {
+		for _, member := range g.Members {
+			if leaver := p.store(member); leaver.Draining && leaver.Down && !policy.Unaccepted {
+				bytes += g.bytes
+			}
+		}
+	}
+	return bytes
+}
+
 // checkRest looks at the stores that would be left, as a whole.
-func checkRest(m *Map, health map[uint32]Health, leavers []uint32) error {
+func checkRest(m *Map, health map[uint32]Health, leavers []uint32, toMove uint64) error {
 	var before, working, after []*pb.Store
-	var toMove, room uint64
+	var room uint64
 	for _, store := range m.Present() {
 		status := health[store.Id].Status
-		if store.Draining || slices.Contains(leavers, store.Id) {
-			toMove += status.GetStoredBytes()
-		} else if !store.Down {
+		if !store.Draining && !slices.Contains(leavers, store.Id) && !store.Down {
 			after, room = append(after, store), room+status.GetFreeBytes()+status.GetGarbageBytes()
 		}
 		if !store.Draining {

@@ -20,6 +20,9 @@ func CopyIno(original Ino, restore, count uint64) Ino {
 	return FileIno(original.Shard(), firstCopy+restore<<countBits+count) | original&dirBit
 }
 
+// CopyTag turns an original's tag into that of the copy which a restore of some time makes, and back.
+func CopyTag(tag uint64, time int64) uint64 { return tag ^ uint64(time)<<1 }
+
 // IsCopy reports whether a rollback or a clone made the inode.
 func (i Ino) IsCopy() bool { return i>>(shardBits+1) >= firstCopy }
 

@@ -45,7 +45,10 @@ func (s *store) fetchBase(ctx context.Context, base engine.ID) error {
 	holder, length, err := s.locate(ctx, base, peers)
 	if err != nil {
 		// The copy of a coded base is only staged. It goes again in a moment, but the new version keeps its blocks.
-		return s.copyFromStripe(ctx, &s.callerDownloads, base, 0, err)
+		if err = s.copyFromStripe(ctx, &s.callerDownloads, base, 0, err); err == nil {
+			s.decoded.add(base)
+		}
+		return err
 	}
 	if err := wire.Charge(ctx, wire.Cost{Bulk: int(length)}); err != nil {
 		return err
@@ -101,4 +104,30 @@ func (s *store) askLength(ctx context.Context, id engine.ID, peer *pb.Store) (ui
 	defer give()
 	reply, _, err := s.readPeer(ctx, id, engine.Range{}, peer, 0)
 	return reply.GetLength(), err
+}
+
+// maxDecoded bounds decodedBases. A copy that is forgotten only goes through the trash.
+const maxDecoded = 1 << 16
+
+// decodedBases lists the copies that were made from stripes for patches. None is anybody's only save, so they need no trash.
+type decodedBases struct {
+	mu  sync.Mutex
+	ids map[engine.ID]bool
+}
+
+func (d *decodedBases) add(id engine.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ids == nil || len(d.ids) == maxDecoded {
+		d.ids = map[engine.ID]bool{}
+	}
+	d.ids[id] = true
+}
+
+// take reports whether a copy was on the list.
+func (d *decodedBases) take(id engine.ID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer delete(d.ids, id)
+	return d.ids[id]
 }

@@ -280,12 +280,13 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 			if s.isSoundDescription(ids[i]) {
 				s.spares.offer(spare{piece: ids[i]})
 				result.staged = append(result.staged, ids[i])
-			} else if slices.Contains(reply.EndedSessions, ids[i].Session) {
+			} else if !s.decoded.take(ids[i]) && slices.Contains(reply.EndedSessions, ids[i].Session) {
 				unknown = append(unknown, ids[i])
 			} else {
 				released = append(released, ids[i])
 			}
 		case pb.JudgeReply_NAMED:
+			s.decoded.take(ids[i])
 			result.named = append(result.named, ids[i])
 		case pb.JudgeReply_SPARE:
 			if sound, _ := s.engine.Sound(ids[i]); sound && len(reply.Successors) > 0 {

@@ -115,7 +115,7 @@ func (s *store) scrubVersions(ctx context.Context, versions []engine.Held, pace 
 		size, sound, err := s.check(held, &pass)
 		if err != nil {
 			s.log.Warn("could not scrub", "version", held.ID, "error", err)
-		} else if !sound && held.Damaged && s.ledger.neglected(held.ID) {
+		} else if !sound && held.Damaged && s.ledger.neglected(held.ID) && s.engine.Damaged(held.ID) {
 			// It has been given up, but a store may have come back with the blocks that it lacks.
 			_ = s.fetch(ctx, held.ID, effort{})
 		}

@@ -116,12 +116,13 @@ type store struct {
 	era      uint64      // In which it has joined.
 	keeping  atomic.Bool // It deletes nothing: see era.go.
 	restores uint64      // What restoresFile holds. Only the loop that joins and reports uses it.
-	restored bool        // That era began with the restore of a backup.
 
 	note *pb.StoreNote // What noteFile holds, or nil if that is damaged. The same loop uses it.
 
 	// What callers wait in line for: see docs/resource-limits.md.
 	reads, heavyWrites, baseFetches, rosterLookups, rebuilds *turns
+
+	decoded decodedBases
 	// Repair and coding have flows of their own, so that they never wait for room behind what callers have asked for.
 	repairDownloads, codingDownloads, callerDownloads wire.Flow
 
@@ -281,7 +282,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 		return err
 	}
 	s.updateNote(dir, reply.Backups, reply.Recovery)
-	s.era, s.restored = reply.Recovery.GetEra(), reply.Recovery.GetBackup() != 0
+	s.era = reply.Recovery.GetEra()
 	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
 	s.ledger.join(reply)

@@ -54,7 +54,7 @@ func (s *store) trashLostShards() error {
 }
 
 func (s *store) trashLoop(ctx context.Context) {
-	for lostShards := s.restored; wire.Sleep(ctx, trimTrashEvery) == nil; {
+	for lostShards := s.router.Cluster().GetRestoredFrom() != 0; wire.Sleep(ctx, trimTrashEvery) == nil; {
 		if s.keeping.Load() {
 			continue
 		}

@@ -33,6 +33,8 @@ type Flow struct {
 	withheld int           // How far the bound on those is below maxFlight.
 	limit    int           // A further bound, or 0.
 	waiting  []*Transfer   // For room, in order.
+	underWay []*Transfer   // Those that have room.
+	proven   time.Time     // When one of them last succeeded.
 	carried  int           // The bytes of all that have succeeded.
 	quick    time.Duration // How long the quicker of the latest transfers were in line.
 	doubts   int           // How many transfers hedge against peers that are not silent,
@@ -43,10 +45,12 @@ type Flow struct {
 type Transfer struct {
 	*Line // Of all those calls.
 
-	flow  *Flow
-	bytes int
-	room  chan struct{} // Closed once it has room.
-	stop  func()
+	flow     *Flow
+	bytes    int
+	room     chan struct{} // Closed once it has room.
+	stop     func()
+	admitted time.Time // When it got room.
+	known    bool      // Whether another had just succeeded then.
 
 	// Flow.mu guards the rest.
 	flying  bool
@@ -106,8 +110,9 @@ func (f *Flow) admit() {
 	for len(f.waiting) > 0 && f.flying < min(maxFlight-f.withheld, cmp.Or(f.limit, maxFlight)) {
 		t := f.waiting[0]
 		f.waiting = f.waiting[1:]
-		f.flying += t.bytes
-		t.flying, t.carried = true, f.carried
+		f.flying, f.underWay = f.flying+t.bytes, append(f.underWay, t)
+		t.flying, t.carried, t.admitted = true, f.carried, time.Now()
+		t.known = t.admitted.Sub(f.proven) < flightTime
 		close(t.room)
 	}
 }
@@ -119,6 +124,7 @@ func (t *Transfer) land() {
 	defer f.mu.Unlock()
 	if t.flying {
 		t.flying, f.flying = false, f.flying-t.bytes
+		f.underWay = slices.DeleteFunc(f.underWay, func(other *Transfer) bool { return other == t })
 	} else {
 		f.waiting = slices.DeleteFunc(f.waiting, func(other *Transfer) bool { return other == t })
 	}
@@ -138,7 +144,10 @@ func (t *Transfer) Succeeded(by *Line) {
 	if t.settleDoubt(!by.began.Before(t.doubted)); t.bytes <= smallTransfer {
 		return
 	}
-	f.carried += t.bytes
+	if f.proven.IsZero() {
+		f.quick = inLine
+	}
+	f.carried, f.proven = f.carried+t.bytes, time.Now()
 	// One quick transfer shows that this node's own link is not the slow one.
 	f.quick = min(inLine, (f.quick+inLine)/2)
 	bound := maxFlight - f.withheld + t.bytes
@@ -175,6 +184,25 @@ func (t *Transfer) End() {
 	defer t.flow.mu.Unlock()
 	t.ended = true
 	t.settleDoubt(false)
+}
+
+// BehindOthers precedes HedgeIn, for a flow that knows nothing of its link, since it has carried nothing lately. A call
+// that is silent may then be behind the bytes of transfers that began with it, or of its own. And if a transfer's
+// hedge is slow too, the likely cause is the link. It returns how long to wait before asking again, or 0.
+func (t *Transfer) BehindOthers(call *Line, delay time.Duration) time.Duration {
+	f, waited := t.flow, time.Since(call.began)
+	f.mu.Lock()
+	others, known := slices.Clone(f.underWay), t.known || t.bytes <= smallTransfer
+	f.mu.Unlock()
+	ahead := func(other *Transfer) bool {
+		return other.admitted.Before(call.began.Add(delay)) && other.MovedWithin(minStall)
+	}
+	switch moves := call.Grace(delay) > 0; {
+	case known, waited >= 2*maxStall:
+	case moves && call.began.Sub(t.began) >= delay, !moves && slices.ContainsFunc(others, ahead):
+		return min(max(waited/8, minLook), lookEvery)
+	}
+	return 0
 }
 
 // HedgeIn is for a call that has had no answer within a delay. It returns 0 if the transfer

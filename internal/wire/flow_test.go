@@ -139,3 +139,22 @@ func TestACallThatMeetsItsSilenceLimitSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirstReadIsNotHedgedWhileItsFellowFillsTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var f Flow
+		first, _ := f.Begin(t.Context(), minFlight/2)
+		second, _ := f.Begin(t.Context(), minFlight/2)
+		defer first.End()
+		defer second.End()
+		began := time.Now()
+		first.Join(movingUntil(began.Add(2 * time.Second)))
+		_, silent := WithLine(second.Follow(t.Context()))
+		for wait := time.Millisecond; wait > 0; wait = second.BehindOthers(silent, 20*time.Millisecond) {
+			time.Sleep(wait)
+		}
+		if took := time.Since(began); took < 2*time.Second || took > 3*time.Second {
+			t.Errorf("the link was full for 2 s, and the next store was asked after %v", took)
+		}
+	})
+}

@@ -90,6 +90,16 @@ func (l *Line) look() time.Time {
 // MovedWithin reports whether a call has moved so lately.
 func (l *Line) MovedWithin(d time.Duration) bool { return time.Since(l.look()) < d }
 
+// CarriedWithin is MovedWithin for the calls that are under way, without those that only wait for room in a Flow.
+func (l *Line) CarriedWithin(d time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.places, func(p Place) bool {
+		_, waits := p.(forRoom)
+		return !waits && time.Since(p.Moved()) < d
+	})
+}
+
 // Grace returns how long to wait before asking again, or 0 if no call has moved within the limit.
 func (l *Line) Grace(limit time.Duration) time.Duration {
 	moved := l.look()

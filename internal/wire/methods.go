@@ -166,6 +166,7 @@ var (
 	Losses = Method[pb.LossesRequest, pb.LossesReply]{ID: 153, Who: Everyone}
 
 	// The timeline and other shards make these.
+	Vacancy = Method[pb.VacancyRequest, pb.Vacancy]{ID: 4762, Who: Servers}
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
 	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
 	Void    = Method[pb.VoidRequest, pb.VoidReply]{ID: 76, Who: Servers}

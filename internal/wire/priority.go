@@ -14,7 +14,7 @@ import (
 type Priority uint8
 
 const (
-	// Urgent calls are served at once. They are all but reads, and the reads of a client that has been saving.
+	// Urgent calls are served at once. They are all but reads and probes, and those too of a client that has been saving.
 	Urgent Priority = iota
 	// Soon is for the first reads after a rest, which may begin a save or a job. They wait for an idle processor.
 	Soon
@@ -70,6 +70,10 @@ func (c *readCredit) priorityOf(method uint16, lane Lane) Priority {
 		return c.spend(lane)
 	case Lookup.ID, Stat.ID, List.ID, Subtree.ID, Glance.ID, RenewAtOnce.ID, Read.ID:
 		return c.spend(lane)
+	case Leader.ID: // A crowd that finds its leaders slow must not make them slower for those who save.
+		if !c.isSaving() {
+			return Background
+		}
 	case Commit.ID, Acquire.ID, CreateSnapshot.ID:
 		c.earn()
 	}
@@ -94,6 +98,16 @@ func (c *readCredit) spend(lane Lane) Priority {
 		return Soon
 	}
 	return Background
+}
+
+// isSaving reports whether the client has lately changed something. For nil, as at a server, it is true.
+func (c *readCredit) isSaving() bool {
+	if c == nil {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.lastChange) < restBetweenRuns
 }
 
 // forfeit follows the start of a task. The credit is from the last task's save, and every node of a farm has some.

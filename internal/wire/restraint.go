@@ -24,6 +24,10 @@ const (
 	busyGaps = 20
 	// maxBusyGap leaves a caller several rounds before it is fenced, should that leader fail after all.
 	maxBusyGap = FenceAfter / 4
+	// delayMemory is how long a slow answer makes the router expect more of them.
+	delayMemory = 2 * maxBusyGap
+	// maxHeartbeatDelay leaves a heartbeat the time to find a way round a broken link before its session ends.
+	maxHeartbeatDelay = 4 * time.Second
 )
 
 // trouble is a router's spell without an answer from one group.
@@ -52,12 +56,35 @@ func (r *Router) SetCrowd(callers uint32) {
 // launch. Probing it sooner would take half of what it can answer. It needs mu held.
 func (r *Router) rush() time.Duration { return min(2*r.crowd, maxGap) }
 
+// noteDelay is told how long an answer took. It needs mu held.
+func (r *Router) noteDelay(took time.Duration) {
+	if took >= r.delay || time.Since(r.delayAt) > delayMemory {
+		r.delay, r.delayAt = took, time.Now()
+	}
+}
+
+// expectedDelay returns how long a call may wait without surprise. That follows the answers that have lately come, as
+// far as the crowd can explain them. A client that is not saving expects to wait in line. It needs mu held.
+func (r *Router) expectedDelay(heartbeat bool) time.Duration {
+	delay := r.rush()
+	if !r.Node.credit.isSaving() {
+		delay = min(r.busyGap(), maxGap)
+	}
+	if time.Since(r.delayAt) <= delayMemory {
+		delay = max(delay, min(4*r.delay, 4*r.busyGap(), maxBusyGap))
+	}
+	if heartbeat {
+		return min(delay, maxHeartbeatDelay)
+	}
+	return delay
+}
+
 // SuspicionDelay returns how much later than usual the router turns from a silent leader, because of the crowd
 // and the distance. A caller that limits its calls must add this, or it gives each up before the search for the next leader begins.
 func (r *Router) SuspicionDelay() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.rush() + r.Node.FirstCall()
+	return r.expectedDelay(true) + r.Node.FirstCall()
 }
 
 // gap returns how far apart to try a group now. It needs mu held.

@@ -37,12 +37,15 @@ type Router struct {
 	crowd    time.Duration // The least gap between probes.
 	// crowdedUntil is how long the latest word of a crowded leader counts.
 	crowdedUntil time.Time
-	routes       map[realm.Shard]*route
-	contacts     map[string]contact
-	attempts     map[uint64]*attempt // By number: the order of addresses would differ when a simulation is replayed.
-	begun        uint64
-	watching     bool // A call of watch is due.
-	gossiped     time.Time
+	// delay is the longest that an answer has lately taken, and delayAt when that came.
+	delay    time.Duration
+	delayAt  time.Time
+	routes   map[realm.Shard]*route
+	contacts map[string]contact
+	attempts map[uint64]*attempt // By number: the order of addresses would differ when a simulation is replayed.
+	begun    uint64
+	watching bool // A call of watch is due.
+	gossiped time.Time
 }
 
 // route is a guess at a group's leader. It is replaced, never changed.
@@ -215,7 +218,7 @@ func (r *Router) search(ctx context.Context, from *route) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.mu.Lock()
-	rush := r.rush() // All callers turn to a new leader at once.
+	rush := max(r.rush(), r.busyGap()) // All callers turn to a new leader at once, and their probes wait in line.
 	r.mu.Unlock()
 	var probes sync.WaitGroup
 	probes.Go(func() { r.gossip(ctx, from.group) })

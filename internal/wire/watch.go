@@ -64,6 +64,9 @@ func (r *Router) end(a *attempt, answered bool) {
 	a.cancel()
 	r.mu.Lock()
 	delete(r.attempts, a.number)
+	if answered && !a.patient {
+		r.noteDelay(time.Since(a.began))
+	}
 	r.mu.Unlock()
 	if answered {
 		r.confirm(a.route)
@@ -106,7 +109,7 @@ func (r *Router) watch() {
 			a.cancel()
 			continue
 		}
-		probe := !probed[route.hop()] && a.suspects(now, waited-r.Node.FirstCall(), node, r.rush())
+		probe := !probed[route.hop()] && a.suspects(now, waited-r.Node.FirstCall(), node, r.expectedDelay(ServesHeartbeat(a.ctx)))
 		if !node.probed && !probe || !allowed[route] && !r.mayProbeSilent(route) {
 			continue
 		}

@@ -174,3 +174,30 @@ func TestACrowdLeavesBusyMetasTheirTimeForWork(t *testing.T) {
 		}
 	})
 }
+
+func TestReadersOfALargeFarmDoNotProbeALeaderThatIsAsSlowAsUsual(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := simnet.New(1)
+		defer net.Close()
+		leader, client := wire.NewNode(net.Node("a:1")), wire.NewNode(net.Node("client"))
+		wire.Leader.Handle(leader, func(context.Context, *pb.Header) (*pb.Empty, error) {
+			t.Error("it was probed")
+			return &pb.Empty{}, nil
+		})
+		var seconds atomic.Int64
+		wire.Stat.Handle(leader, func(ctx context.Context, _ *pb.StatRequest) (*pb.StatReply, error) {
+			return &pb.StatReply{}, wire.Sleep(ctx, time.Duration(seconds.Add(1))*time.Second)
+		})
+		if _, err := leader.Listen("a:1"); err != nil {
+			t.Fatal(err)
+		}
+		client.ReadInBackground(false)
+		router := wire.NewRouter(client, []string{"a:1"}, &pb.Cluster{})
+		router.SetCrowd(1200)
+		for range 4 {
+			if _, err := wire.Stat.Ask(t.Context(), router, 0, &pb.StatRequest{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}

@@ -179,10 +179,14 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 	if err != nil {
 		return nil, nil, err
 	}
+	priority := Urgent
+	if overdue := ServesHeartbeat(ctx) && !IsOnTime(ctx); !overdue {
+		priority = n.credit.priorityOf(m.ID, m.Lane)
+	}
 	n.Sent.Add(m.ID)
 	sent := time.Now()
 	answer, err := n.network.Call(ctx, address,
-		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk, Priority: n.credit.priorityOf(m.ID, m.Lane)})
+		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk, Priority: priority})
 	if err != nil {
 		if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 			err = context.DeadlineExceeded // A silence limit cancels its context, but is no interrupt.

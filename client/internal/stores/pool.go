@@ -90,6 +90,7 @@ type Pool struct {
 	hotFor      int    // How many more reads go through the proxy, unless one is hot.
 	proxyChoice uint64 // The proxy's place in this client's random sequence of stores.
 	proxyFailed time.Time
+	formerProxy uint32 // The store that failed then.
 }
 
 // view is a cluster map with what the pool derives from it.

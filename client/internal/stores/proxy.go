@@ -168,7 +168,7 @@ func (p *Pool) readFromProxy(ctx context.Context, v *view, request *pb.ReadReque
 	if err != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.proxyChoice, p.proxyFailed = max(p.proxyChoice, choice+1), time.Now()
+		p.proxyChoice, p.proxyFailed, p.formerProxy = max(p.proxyChoice, choice+1), time.Now(), proxy.Id
 	}
 	return data, err == nil
 }

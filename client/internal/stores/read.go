@@ -96,7 +96,11 @@ func (r *round) hedgeIfSilent(ctx context.Context, transfer *wire.Transfer) {
 		return
 	}
 	latest := len(r.lines) - 1
-	if wait := transfer.HedgeIn(r.lines[latest], r.patience()); wait > 0 {
+	wait := transfer.BehindOthers(r.lines[latest], r.patience())
+	if wait == 0 {
+		wait = transfer.HedgeIn(r.lines[latest], r.patience())
+	}
+	if wait > 0 {
 		r.hedge.Reset(wait)
 		return
 	}

@@ -36,7 +36,8 @@ func (p *Pool) sources(v *view, version *pb.Version) []source {
 	}
 	var working, doubtful []source
 	for i := range uint64(len(members)) {
-		if store := members[(start+i)%uint64(len(members))]; p.working(v, store, now) {
+		store := members[(start+i)%uint64(len(members))]
+		if failedAsProxy := store == p.formerProxy && now.Sub(p.proxyFailed) < suspectFor; p.working(v, store, now) && !failedAsProxy {
 			working = append(working, source{store: store})
 		} else {
 			doubtful = append(doubtful, source{store: store})

@@ -108,6 +108,9 @@ func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, e
 // Sending reports whether a write is in line on a link that is carrying it, or what it waits behind.
 func (p *Pool) Sending() bool { return p.staging.MovedWithin(wire.LongPoll) }
 
+// Carrying reports whether a link is carrying a write. Unlike Sending, it is false soon after the stores have fallen silent.
+func (p *Pool) Carrying() bool { return p.staging.CarriedWithin(time.Second) }
+
 // AwaitsBase reports whether a write is held up by a base that some store lacks, or that one which is down may alone have.
 func (p *Pool) AwaitsBase() bool { return p.baseless.Load() > 0 }
 

@@ -65,6 +65,8 @@ type Change struct {
 	Rewrites, Renews bool
 	// Reach is the host's to raise, to that of its furthest edit.
 	Reach Reach
+	// MorePatches is the host's to count. See pb.FileChange.
+	MorePatches int32
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
 
@@ -182,7 +184,7 @@ func (ch *Change) encode() *pb.FileChange {
 	file := &pb.FileChange{
 		Ino: uint64(ch.Inode.Ino()), Base: ch.Inode.Record().Generation + uint64(len(ch.earlier())),
 		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, GapEnd: ch.GapEnd, Rewrites: ch.Rewrites, KeepsAbandoned: !ch.Renews,
-		Amends: ch.Reach == Adds || ch.Reach == Patches, Patches: ch.Reach == Patches,
+		Amends: ch.Reach == Amends, MorePatches: ch.MorePatches,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)
@@ -199,9 +201,8 @@ func (ch *Change) encode() *pb.FileChange {
 // Reach is how far a handle has gone in changing the contents that it found. It is 0 if that is not told.
 type Reach uint8
 
-// The first two amend a file. See pb.FileChange.
+// See pb.FileChange.
 const (
-	Adds Reach = iota + 1
-	Patches
+	Amends Reach = iota + 1
 	Writes
 )

@@ -3,6 +3,8 @@ package writelog
 import (
 	"cmp"
 	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // The kernel sends a long write() in pieces, and does not mark the last. A snapshot should
@@ -65,8 +67,9 @@ type Run interface {
 
 // Sourced is a Call that can be under way, as far as Progress knows, and need no more of its caller's memory.
 type Sourced interface {
-	// AwaitsSource reports whether another piece will come, whose bytes the kernel does not have yet.
-	AwaitsSource() bool
+	// AwaitsSource reports whether another piece will come, whose bytes the kernel does not have yet, since they
+	// lie in a mapping of a file. Unless it may guess, it reports false where it cannot see that.
+	AwaitsSource(file realm.Ino, mayGuess bool) bool
 }
 
 // Piece describes one request of a write().
@@ -434,19 +437,18 @@ func (l *Log) InMidWrite() (inodes []Inode) {
 	return inodes
 }
 
-// AwaitsSource reports whether the write() to such a file is waiting for its caller's memory.
-func (l *Log) AwaitsSource(inode Inode) bool {
+// AwaitsSource is Sourced.AwaitsSource for the write() to such a file.
+func (l *Log) AwaitsSource(inode, source Inode, mayGuess bool) bool {
+	awaits := func(call Call) bool {
+		if sourced, is := call.(Sourced); is {
+			return sourced.AwaitsSource(source.Ino(), mayGuess)
+		}
+		return call != nil && call.Progress() == UnderWay
+	}
 	for _, w := range l.splitWrites {
-		if w.inode == inode && !w.busy && awaitsSource(w.call) {
+		if w.inode == inode && !w.busy && awaits(w.call) {
 			return true
 		}
 	}
-	return l.cutCalls[inode] != nil && awaitsSource(l.cutCalls[inode].run)
-}
-
-func awaitsSource(call Call) bool {
-	if sourced, is := call.(Sourced); is {
-		return sourced.AwaitsSource()
-	}
-	return call != nil && call.Progress() == UnderWay
+	return l.cutCalls[inode] != nil && awaits(l.cutCalls[inode].run)
 }

@@ -12,7 +12,7 @@ export function diffLines(diff, { verbs, restore } = {}) {
       element("span.dim", null, frames > 1 ? count(frames, "frame") : ""),
       entry && restore ? element("button", { onclick: () => restore(entry) }, "Restore…") : ""));
   if (diff.left_out > 0) {
-    const totals = Object.entries(diff.totals).map(([kind, n]) => `${n} ${kind}`).join(", ");
+    const totals = Object.entries(diff.totals).map(([kind, n]) => verbs ? `${n} to ${verbs[kind]}` : `${n} ${kind}`).join(", ");
     lines.unshift(note(`${totals} in all. These are the first lines; “realmfs snapshot diff” lists the rest.`));
   }
   return lines.length > 0 ? lines : [note("Nothing has changed.")];

@@ -122,12 +122,18 @@ func TestAMountLeavesItsCallerOnlyOnceMounted(t *testing.T) {
 
 func TestEachCallerOfAnEarlyMountCanBeKilled(t *testing.T) {
 	t.Parallel()
+	for _, program := range []string{"stat", "mkdir", "readlink"} {
+		t.Run(program, func(t *testing.T) { testKillBehind(t, program) })
+	}
+}
+
+func testKillBehind(t *testing.T, program string) {
 	m := newHelperMount(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3})
 	check(t, cluster.Down())
 	_, err := m.mount(t, cluster.Address(meta0), "cache=16M")
 	check(t, err)
-	first := awaitingMount(t, 0, "stat", m.dir+"/shot")
+	first := awaitingMount(t, 0, program, m.dir+"/shot/take")
 	defer func() { _, _ = first.Process.Kill(), first.Wait() }()
 	second := exec.Command("stat", m.dir+"/shot")
 	check(t, second.Start())

@@ -47,4 +47,8 @@ func TestALimitedMountGivesNoKinderVerdict(t *testing.T) {
 	fails(t, "outside this credential's subtrees", "snapshot", "frames", vendor+"/given", "here")
 	fails(t, "outside this credential's subtrees", "snapshot", "frames", vendor, "lost", "--ignore", "own")
 	await(vendor+"/given", "trusted", "--trust", ".")
+
+	labtest.Shell(t, vendor, "rm -r given/more")
+	renderFrames(t, vendor+"/given/more/left/rim", 2)
+	fails(t, "outside this credential's subtrees", "snapshot", "create", vendor+"/given/more/left", "--when-complete", "--timeout", "1m")
 }

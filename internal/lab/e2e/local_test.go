@@ -177,6 +177,7 @@ func TestUpStartsWhatIsMissingWhileOthersArePaused(t *testing.T) {
 			t.Errorf("healthy with %d of %d bytes on %s", store.StoredBytes, 2*frameSize, store.Name)
 		}
 	}
+	succeeds(t, "fsck", "--dir", dir) // Surplus bytes hide no missing copy from this.
 	awaitTrimmedShot(t, dir)
 }
 

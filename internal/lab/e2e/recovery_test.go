@@ -121,8 +121,21 @@ func TestAWorkingDirectoryInWhatIsHalfDoneIsNotServed(t *testing.T) {
 		defer dir.Close()
 		held = append(held, dir)
 	}
+	frame, err := os.Open(shot + "/frame")
+	check(t, err)
+	defer frame.Close()
+	listing, err := os.Open(shot)
+	check(t, err)
+	defer listing.Close()
 	expect := func(want error) {
 		t.Helper()
+		if _, err := frame.ReadAt(make([]byte, 1), 0); !errors.Is(err, want) {
+			t.Errorf("an open file gives %v, and not %v", err, want)
+		}
+		_, _ = listing.Seek(0, 0) // It asks nobody.
+		if _, err := listing.Readdirnames(0); !errors.Is(err, want) {
+			t.Errorf("an open listing gives %v, and not %v", err, want)
+		}
 		for _, dir := range held {
 			if _, err := dir.ReadFile("frame"); !errors.Is(err, want) {
 				t.Errorf("a read in %s gives %v, and not %v", dir.Name(), err, want)

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -79,4 +81,29 @@ func TestARemovedDirectoryOnALimitedMountIsStaleOnlyForCallsThatClimb(t *testing
 	if err := syscall.Mkdirat(int(removed.Fd()), "inside", 0o755); !errors.Is(err, syscall.ENOENT) {
 		t.Errorf("a call in the removed directory gave %v", err)
 	}
+}
+
+func TestARenewalMayNameASubtreeThatHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, TLS: true})
+	whole, keys := cluster.MountPath(0), t.TempDir()
+	check(t, errors.Join(os.Mkdir(whole+"/heron", 0o755), os.Mkdir(whole+"/egret", 0o755)))
+	issue := func(name string) (*credential.Credential, error) {
+		file := filepath.Join(keys, name)
+		out, err := exec.Command(labtest.Binary(t), "credential", "issue", name, "--role", "render", "--subtree", "/heron", "--subtree", "/egret", "--out", file, "--dir", cluster.Dir).CombinedOutput()
+		if err != nil {
+			return nil, fmt.Errorf("%w: %s", err, out)
+		}
+		return credential.Load(file)
+	}
+	first, err := issue("first")
+	check(t, errors.Join(err, os.Rename(whole+"/egret", whole+"/withdrawn")))
+	if _, err := issue("moved"); err == nil {
+		t.Error("a directory was granted by its former path")
+	}
+	check(t, os.Remove(whole+"/withdrawn"))
+	next, err := issue("next")
+	check(t, err)
+	_, err = first.Renewed(next)
+	check(t, err)
 }

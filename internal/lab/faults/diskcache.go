@@ -25,10 +25,14 @@ func (r *rig) cacheFlags(mount local.Node) []string {
 // spoilCache flips bits in the cache on disk until ctx ends. That excuses nothing, so it is not recorded.
 func (r *rig) spoilCache(ctx context.Context) {
 	random := rand.New(rand.NewPCG(r.config.Seed, 0))
+	flipped := 0
 	for ; ctx.Err() == nil; sleep(ctx, 2*time.Second) {
-		// The mounts remove files meanwhile.
-		if err := flipBelow(r.cacheDir(), random); !errors.Is(err, fs.ErrNotExist) {
+		count, err := flipBelow(r.cacheDir(), random)
+		if flipped += count; !errors.Is(err, fs.ErrNotExist) { // The mounts remove files meanwhile.
 			r.must(err)
 		}
+	}
+	if flipped == 0 {
+		r.must(errors.New("the cache on disk never had a bit to flip"))
 	}
 }

@@ -155,12 +155,13 @@ func (d *disks) restore(node local.Node) error {
 
 // corrupt flips bits in a disk that stands still.
 func (d *disks) corrupt(node local.Node, random *rand.Rand) error {
-	return errors.Join(flipBelow(d.cluster.DataDir(node), random), d.withRoot(node, unix.Syncfs))
+	_, err := flipBelow(d.cluster.DataDir(node), random)
+	return errors.Join(err, d.withRoot(node, unix.Syncfs))
 }
 
 // flipBelow flips bits in a directory's files, mostly in the larger ones.
 // It passes over stretches of zeros, which are probably not in use.
-func flipBelow(dir string, random *rand.Rand) error {
+func flipBelow(dir string, random *rand.Rand) (count int, _ error) {
 	var names []string
 	var ends []int64
 	var total int64
@@ -175,8 +176,8 @@ func flipBelow(dir string, random *rand.Rand) error {
 		}
 		return err
 	})
-	left := 1 << random.IntN(9)
-	for tries := 0; err == nil && total > 0 && left > 0 && tries < 100_000; tries++ {
+	wanted := 1 << random.IntN(9)
+	for tries := 0; err == nil && total > 0 && count < wanted && tries < 100_000; tries++ {
 		at, i := random.Int64N(total), 0
 		for ends[i] <= at {
 			i++
@@ -186,10 +187,10 @@ func flipBelow(dir string, random *rand.Rand) error {
 		}
 		var flipped bool
 		if flipped, err = flip(names[i], at, 1<<random.IntN(8)); flipped {
-			left--
+			count++
 		}
 	}
-	return err
+	return count, err
 }
 
 func flip(name string, at int64, bit byte) (bool, error) {

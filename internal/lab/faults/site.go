@@ -58,7 +58,7 @@ func (r *rig) keepAtHome(mount local.Node, cmd *exec.Cmd) {
 func (r *rig) hurtCache(ctx context.Context, node local.Node) {
 	b := blow{rig: r, ctx: ctx, random: rand.New(rand.NewPCG(r.config.Seed, uint64(groupOf(node)))), node: node}
 	spoil := func(local.Node) error {
-		if err := flipBelow(r.DataDir(node), b.random); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := flipBelow(r.DataDir(node), b.random); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil

@@ -476,6 +476,26 @@ func TestRestoreAfterEveryStoreWasReplacedAndAShardAdded(t *testing.T) {
 	})
 }
 
+func TestARecoveryAfterARestoreLeaksNothingOfALaterShard(t *testing.T) {
+	directed(t, Options{Stores: 3, Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		fs, vault := c.Connect("render").FS(), simdisk.New(DiskCapacity)
+		_, err := c.createBackup(ctx, vault, "/vault", 1)
+		must(err)
+		_, _, err = admin.AddShard(ctx, c.Net.Node("operator"), Names(c.Metas))
+		for i := range 4 {
+			must(errors.Join(err, fs.Mkdir(ctx, fmt.Sprint("/later", i), 0o755), frames(ctx, fs, fmt.Sprint("/later", i, "/"), 5)))
+		}
+		c.destroyMetas()
+		must(errors.Join(c.restoreBackup(ctx, vault, "/vault"), c.awaitRestored(ctx)))
+		old := c.backUp(0)
+		must(frames(ctx, c.Connect("painter").FS(), "/frame", 5))
+		time.Sleep(5 * time.Second)
+		must(old.restore(ctx))
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, c.acceptRecovery(ctx), Await(ctx, c.Tidy)))
+	})
+}
+
 func (c *Cluster) addStore() {
 	server := &Server{Name: fmt.Sprint("store", len(c.Stores)), cluster: c, run: c.runStore, disk: simdisk.New(DiskCapacity)}
 	c.Stores = append(c.Stores, server)

@@ -188,3 +188,16 @@ func TestANarrowerCodeBesideABackupLeavesRoomForSaves(t *testing.T) {
 		s.fill("/b", 8, 250_000, 250_000)
 	})
 }
+
+func TestCodingWhatABackupKeepsLeavesRoomForSaves(t *testing.T) {
+	t.Parallel()
+	small := func(k int) (string, int64) { return fmt.Sprint("rack", k), 32 << 20 }
+	withColdStore(t, Options{Stores: 6, Shards: 1, Place: small}, func(s *coldStore) {
+		s.fill("/a", 140, 250_000, 250_000)
+		_, err := s.createBackup(s.ctx, simdisk.New(DiskCapacity), "/vault", 1)
+		s.must(err)
+		s.must(s.EnableCoding(s.ctx, time.Second))
+		time.Sleep(3 * time.Minute)
+		s.fill("/b", 8, 250_000, 250_000)
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -17,6 +18,15 @@ import (
 // it reserves room, and comes back only after a heartbeat. There is no quota, and no loss.
 func TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease(t *testing.T) {
 	t.Parallel()
+	testRoomBesideSlowRival(t, false)
+}
+
+func TestAWriteBackKeepsItsRoomThereToo(t *testing.T) {
+	t.Parallel()
+	testRoomBesideSlowRival(t, true)
+}
+
+func testRoomBesideSlowRival(t *testing.T, writeBack bool) {
 	small := func(k int) (string, int64) { return fmt.Sprint("rack", k), 16 << 20 }
 	inDepot(t, Options{Shards: 1, Stores: 3, Place: small}, func(d *depot) {
 		mount := d.Connect("painter").FS()
@@ -43,7 +53,7 @@ func TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease(t *testing.T) {
 				_, _ = rival.WriteAt(ctx, []byte("x"), 20<<20)
 			}
 		})
-		_, err = file.WriteAt(ctx, randomBytes(3, 2<<20), 1000)
+		_, err = file.Write(ctx, client.Write{Data: randomBytes(3, 2<<20), Offset: 1000, WriteBack: writeBack})
 		if err = errors.Join(err, file.Close(ctx)); err != nil {
 			d.t.Error("the write could not be saved:", err)
 		}

@@ -13,6 +13,7 @@ import (
 
 // With so few names, directories often take each other's paths, and files return to theirs.
 func TestADiffLeadsFromTheOldTreeToTheNew(t *testing.T) {
+	t.Parallel()
 	supervise(t, func(s supervised) {
 		for round := range uint64(50) {
 			random, top := rand.New(rand.NewPCG(round, 0)), fmt.Sprint("x", round)

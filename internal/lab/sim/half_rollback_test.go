@@ -37,13 +37,10 @@ func TestARecoveryRepeatsAHalfDoneRollback(t *testing.T) {
 
 				viewer := c.Connect("viewer").FS()
 				must(errors.Join(holds(ctx, viewer, "/shot/frame", "good"), holds(ctx, viewer, "/shot/take/frame", "good")))
-				// One of the later files was on the crew that survived. A rollback by name
-				// had made new directories, so its directory has lost its name.
-				kept := "/.snap/" + recovery.Stopped[0].Undo + "/shot"
-				if byName {
-					kept = fmt.Sprint("/lost+found.", recovery.Era)
-				}
-				if !hasBelow(ctx, viewer, kept, "later") {
+				// One of the later files was on the crew that survived.
+				must(holds(ctx, viewer, []string{"/shot/take/later", "/shot/later"}[crew], "later"))
+				// A rollback by name had made new directories, so the repeat found that one without a name.
+				if kept := "/.snap/" + recovery.Stopped[0].Undo + "/shot"; !byName && !hasBelow(ctx, viewer, kept, "later") {
 					t.Errorf("what was saved after the rollback is not in %s", kept)
 				}
 				must(c.acceptRecovery(ctx))

@@ -225,3 +225,22 @@ func TestAProxyKeepsACopyThatCameAfterItsReaderGaveUp(t *testing.T) {
 		}
 	})
 }
+
+// Among so many readers, some have a proxy that is also their first choice in the group.
+func TestASilentProxyIsWaitedForOnce(t *testing.T) {
+	directed(t, hotCluster, func(ctx context.Context, c *Cluster, _ func(error)) {
+		job := newHotJob(ctx, t, c, 300, 1, realm.ObjectSize/4)
+		var silent sync.Map // By reader and store.
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			_, proxied := isProxyRead(call)
+			_, known := silent.Load([2]string{call.From, call.To})
+			if proxied {
+				silent.Store([2]string{call.From, call.To}, true)
+			} else if known && call.Request.Method == wire.Read.ID {
+				t.Errorf("%s has given up on %s, and asks it again", call.From, call.To)
+			}
+			return simnet.Fate{DropRequest: proxied}
+		})
+		job.run(ctx)
+	})
+}

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -160,12 +159,10 @@ func TestALaterChangeToADirectoryThatARollbackHasBroughtBackIsKept(t *testing.T)
 }
 
 func TestASaveInACopyThatHasLostItsNameKeepsItsPath(t *testing.T) {
-	known.Bug(t, "fix-repeat-covers-later-saves-with-old-copies", func(t *testing.T) {
-		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-			dir := workOnACopy(ctx, c, must, true, func(fs *client.FS, dir string) error { return fs.WriteFile(ctx, dir+"/frame", []byte("painted")) })
-			_, err := c.awaitRecovery(ctx)
-			must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), dir+"/frame", "painted")))
-		})
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		dir := workOnACopy(ctx, c, must, true, func(fs *client.FS, dir string) error { return fs.WriteFile(ctx, dir+"/frame", []byte("painted")) })
+		_, err := c.awaitRecovery(ctx)
+		must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), dir+"/frame", "painted")))
 	})
 }
 

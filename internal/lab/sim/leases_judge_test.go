@@ -91,13 +91,21 @@ func (s *shelf) record(ctx context.Context, change string, during span) error {
 func (s *shelf) recordNode(ctx context.Context, state *shelfState, path string, attr client.Attr) error {
 	n := &shelfNode{mode: attr.Mode, links: attr.Links, names: map[string]uint64{}}
 	state.nodes[attr.Node.Ino] = n
+	reads := s.witness.Counters().MetaReads
+	asked := func() error {
+		if s.witness.Counters().MetaReads == reads {
+			return fmt.Errorf("the witness has read %s from a cache", path)
+		}
+		return nil
+	}
 	if !attr.IsDir() {
 		data, err := s.witness.FS().ReadFile(ctx, path)
 		n.data, state.files = string(data), append(state.files, path)
-		return err
+		return cmp.Or(err, asked())
 	}
 	state.dirs = append(state.dirs, path)
 	page, err := s.witness.List(ctx, attr.Node, "", 0, true)
+	err = cmp.Or(err, asked())
 	for _, entry := range page.Entries {
 		n.names[entry.Name] = entry.Node.Ino
 		err = cmp.Or(err, s.recordNode(ctx, state, path+"/"+entry.Name, *entry.Attr))

@@ -71,6 +71,7 @@ func TestAShardThatReturnsJustAfterItsAnswerHasNotLeft(t *testing.T) {
 		asked, noteAsked := context.WithCancel(ctx)
 		defer noteAsked()
 		returned := make(chan struct{})
+		c.dropCalls(wire.DirSizes.ID) // So the unlink itself does not learn of the leaving.
 		must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
 		c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
 			if call.Request.Method == wire.DirSizes.ID && c.isOfSecondCrew(call.To) {
@@ -91,12 +92,29 @@ func TestAShardThatReturnsJustAfterItsAnswerHasNotLeft(t *testing.T) {
 }
 
 func TestASnapshotDoesWithoutAShardThatHasJustLeft(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node := c.Connect("node")
+		fs := node.FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+		if c.waitsForSecondCrew(ctx, node, shot, "review", must) {
+			t.Error("the snapshot waits for a shard that holds nothing of it")
+		}
+	})
+}
+
+func TestASnapshotDoesWithoutAShardThatARollbackHasJustTakenOut(t *testing.T) {
 	known.Bug(t, "meta-snapshot-waits-for-a-shard-it-has-left", func(t *testing.T) {
 		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 			node := c.Connect("node")
 			fs := node.FS()
 			shot, far := dirsOnBothCrews(ctx, fs, must)
-			must(errors.Join(fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+			dir, err := fs.Resolve(ctx, shot)
+			must(err)
+			empty, err := node.CreateSnapshot(ctx, dir, "empty", client.SnapshotOptions{})
+			must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note")))
+			_, err = node.Rollback(ctx, client.Place{Dir: dir}, empty, client.RestoreOptions{})
+			must(err)
 			if c.waitsForSecondCrew(ctx, node, shot, "review", must) {
 				t.Error("the snapshot waits for a shard that holds nothing of it")
 			}
@@ -141,22 +159,46 @@ func TestAnOlderPinKeepsNoNewOneWaitingForAShardThatHasLeft(t *testing.T) {
 }
 
 func TestAScheduleGoesOnWithoutAShardThatHasLeft(t *testing.T) {
-	known.Bug(t, "fix2-schedule-stops-for-a-shard-that-left", func(t *testing.T) {
-		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-			node := c.Connect("node")
-			fs := node.FS()
-			shot, far := dirsOnBothCrews(ctx, fs, must)
-			dir, err := fs.Resolve(ctx, shot)
-			must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
-			time.Sleep(5 * time.Second)
-			resumed := c.pauseSecondCrew(20 * time.Second)
-			_, err = node.AddSchedule(ctx, dir, client.Schedule{Every: 2 * time.Second, Last: 100})
-			must(err)
-			time.Sleep(time.Until(resumed))
-			taken, err := fs.ReadDir(ctx, shot+"/.snap")
-			if must(err); len(taken) < 9 {
-				t.Errorf("the schedule took %d of 10 snapshots", len(taken))
-			}
-		})
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node := c.Connect("node")
+		fs := node.FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		dir, err := fs.Resolve(ctx, shot)
+		must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+		time.Sleep(5 * time.Second)
+		resumed := c.pauseSecondCrew(20 * time.Second)
+		_, err = node.AddSchedule(ctx, dir, client.Schedule{Every: 2 * time.Second, Last: 100})
+		must(err)
+		time.Sleep(time.Until(resumed))
+		taken, err := fs.ReadDir(ctx, shot+"/.snap")
+		if must(err); len(taken) < 9 {
+			t.Errorf("the schedule took %d of 10 snapshots", len(taken))
+		}
+	})
+}
+
+func TestNoSnapshotExpiresWhileAShardThatHasLeftIsDown(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		node := c.Connect("node")
+		fs := node.FS()
+		shot, far := dirsOnBothCrews(ctx, fs, must)
+		dir, err := fs.Resolve(ctx, shot)
+		must(errors.Join(err, fs.WriteFile(ctx, far+"/note", nil), fs.Link(ctx, far+"/note", shot+"/note"), fs.Unlink(ctx, shot+"/note")))
+		_, err = node.AddSchedule(ctx, dir, client.Schedule{Every: 2 * time.Second, Last: 1})
+		must(err)
+		time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(7 * time.Second)))
+		whole, err := fs.ReadDir(ctx, shot+"/.snap")
+		must(err)
+		resumed := c.pauseSecondCrew(31 * time.Second)
+		for _, meta := range c.Metas[:3] { // A new leader does not know how far that shard had come.
+			meta.Kill()
+			meta.Start()
+			time.Sleep(6 * time.Second)
+		}
+		time.Sleep(time.Until(resumed) - time.Second)
+		taken, err := node.Snapshots(ctx, dir) // A path would wait for the root's shard.
+		if must(err); len(taken) < 10 || taken[0].Name != whole[len(whole)-1].Name {
+			t.Errorf("after %v the schedule has %v", whole, taken)
+		}
 	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -182,12 +181,11 @@ func TestAUsersOwnNameSetsNothingAside(t *testing.T) {
 
 // The client has held the directory since before the recovery, as a program does its working directory.
 func TestAHolderOfWhatIsHalfDoneIsNotServed(t *testing.T) {
-	known.Bug(t, "half-done-is-served-by-inode", func(t *testing.T) {
-		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-			shot, _ := setAShotAside(ctx, c, must)
-			if _, err := shot.render.List(ctx, shot.dir, "", 0, true); !errors.Is(err, syscall.ESTALE) {
-				t.Errorf("a listing gives %v", err)
-			}
-		})
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, aside := setAShotAside(ctx, c, must)
+		if _, err := shot.render.List(ctx, shot.dir, "", 0, true); !errors.Is(err, syscall.ESTALE) {
+			t.Errorf("a listing gives %v", err)
+		}
+		must(holds(ctx, shot.render.FS(), aside+"/frame", "good"))
 	})
 }

@@ -151,6 +151,7 @@ func TestARecoverySetsAsideWhatWasMovedOutOfARollbackThatItsOnlyCrewWentBackInto
 
 // As above, but what the shot's only crew goes back into is the making of the shot, by a clone or by a rollback.
 func TestARecoverySetsAsideACopyThatWasMovedOutOfALaterRollback(t *testing.T) {
+	t.Parallel()
 	for _, clone := range []bool{true, false} {
 		t.Run(fmt.Sprint("clone=", clone), func(t *testing.T) {
 			onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {

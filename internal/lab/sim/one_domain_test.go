@@ -160,6 +160,9 @@ func TestSavesAreRefusedOnceOnlyOneOfThreeDomainsHasRoom(t *testing.T) {
 				if s.must(err); !strings.Contains(fmt.Sprint(report.Problems), "the cluster is full") || strings.Contains(fmt.Sprint(report.Problems), "writes wait") {
 					s.t.Errorf("the problems are %q", report.Problems)
 				}
+				if space, err := s.writer.StatFS(s.ctx); err != nil || space.FreeBytes > uint64(small[0]) {
+					s.t.Errorf("df shows %+v: %v", space, err)
+				}
 				s.checkFiles()
 				for _, name := range s.liveNames() {
 					s.must(fs.Unlink(s.ctx, name))

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -86,5 +87,26 @@ func useLostFile(t *testing.T, use func(context.Context, *client.Client, *client
 		}
 		_ = mine.Close(ctx) // It may repeat the error.
 		must(errors.Join(holds(ctx, other, "/theirs", "kept"), holds(ctx, render.FS(), "/theirs", "kept")))
+	})
+}
+
+func TestTheNumberOfALostDirectoryReachesNoOtherThoughNobodyNoticesTheLoss(t *testing.T) {
+	known.Bug(t, "raft-old-disks-write-lands-in-other-file", func(t *testing.T) {
+		configure := func(config *client.Config) { config.Network = unwitnessing{config.Network} }
+		directed(t, Options{Shards: 1, Stores: 3, Configure: configure}, func(ctx context.Context, c *Cluster, must func(error)) {
+			render, other := c.Connect("render"), c.Connect("other").FS()
+			time.Sleep(5 * time.Second)
+			old := c.backUp(0)
+			c.dropCalls(wire.Report.ID, wire.Notify.ID, wire.Judge.ID, wire.Named.ID, wire.Witness.ID)
+			must(render.FS().Mkdir(ctx, "/mine", 0o755))
+			lost, err := render.FS().Resolve(ctx, "/mine")
+			old.startAll()
+			must(errors.Join(err, other.Mkdir(ctx, "/theirs", 0o755)))
+			time.Sleep(2 * time.Second)
+			_, _ = render.FS().Stat(ctx, "/theirs") // It may be refused.
+			if _, err := render.Make(ctx, client.Place{Dir: lost, Name: "frame"}, client.Spec{Mode: 0o644}); !errors.Is(err, syscall.ESTALE) {
+				t.Errorf("want ESTALE, but got %v", err)
+			}
+		})
 	})
 }

@@ -39,6 +39,7 @@ type watchdog struct {
 	wedged atomic.Bool
 
 	refused atomic.Bool // The disk has refused a read twice, in this run or at the end of the last.
+	cramped atomic.Bool // The disk is nearly full.
 
 	pace pace
 }
@@ -70,6 +71,13 @@ func (h *Host) watchDisk() {
 		if !w.hung.Swap(hung) && hung {
 			h.log.Error("the disk does not answer; this node hands its groups over, and counts as silent until it does")
 		}
+	}
+}
+
+// watchRoom is apart from watchDisk, since it calls the disk and may hang.
+func (h *Host) watchRoom() {
+	for wire.Sleep(h.life, watchEvery) == nil {
+		h.disk.watchdog.cramped.Store(h.disk.nearlyFull())
 	}
 }
 

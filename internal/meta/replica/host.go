@@ -299,6 +299,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.workers.Go(h.writeLog)
 	h.workers.Go(h.keepMark)
 	h.workers.Go(h.watchDisk)
+	h.workers.Go(h.watchRoom)
 	h.workers.Go(h.keepScrubbing)
 	h.workers.Go(h.keepMeasuringState)
 	h.workers.Go(h.tendSuccession)

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 func TestRotBesideADeadMemberCostsNoDisk(t *testing.T) {
@@ -68,4 +70,18 @@ func TestAMemberThatReadsRotBesideADeadOneGoesOnVoting(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMemberThatReadsRotInItsLogBesideADeadOneGoesOnVoting(t *testing.T) {
+	known.Bug(t, "rot-beside-a-dead-meta-stops-the-crew", func(t *testing.T) {
+		bubble(t, 3, 1, func(c *cluster) {
+			c.up()
+			c.crash(b)
+			c.commit(0, "on A and C")
+			disk := c.node(a).disk
+			go disk.readRot(disk.path("log/000001.sst"), "an old entry has a bad block") // This is Pebble's report.
+			time.Sleep(5 * time.Second)
+			c.commit(0, "by its vote")
+		})
+	})
 }

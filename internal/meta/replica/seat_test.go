@@ -92,6 +92,25 @@ func TestR15LeaderThatHasLostItsSeatUnawaresCommitsNothing(t *testing.T) {
 	})
 }
 
+func TestR15ABatchOfAFormerTenureIsRefused(t *testing.T) {
+	bubble(t, 4, 1, func(c *cluster) {
+		c.crewOf(3)
+		c.commit(0, "x")
+		id := c.node(a).identity()
+		send := func() error {
+			return c.node(b).receiveBatch(c.t.Context(), &pb.RaftBatch{Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: c.node(a).run})
+		}
+		if err := send(); err != nil {
+			c.t.Fatal(err)
+		}
+		c.succeed(a, d)
+		c.awaitHealthy(d)
+		if send() == nil {
+			c.t.Error("it was taken")
+		}
+	})
+}
+
 func TestR15HeirWaitsForWhatOnlyAnAbsentMemberHolds(t *testing.T) {
 	bubble(t, 4, 1, func(c *cluster) {
 		c.crewOf(3)

@@ -14,7 +14,7 @@ import (
 // what is no longer needed. While all members are current, the archive costs nothing.
 
 const (
-	// maxLogBytes is how far a group's log may grow for a follower's sake.
+	// maxLogBytes is how far a group's log may grow for a follower's sake, while the disk has room.
 	maxLogBytes = 1 << 30
 	// maxArchiveBytes holds hours of a busy farm's log.
 	maxArchiveBytes = 16 << 30
@@ -32,7 +32,7 @@ func (g *Group) noteEverywhere() {
 // from the archive can go on with that.
 func (g *Group) dispensable() uint64 {
 	index := min(g.log.applied.index, g.log.lastSynced())
-	if g.reign != nil && g.log.size() < maxLogBytes {
+	if g.reign != nil && g.log.size() < maxLogBytes && !g.host.disk.watchdog.cramped.Load() {
 		g.eachLiveFollower(func(m member, progress tracker.Progress) {
 			if g.reign.replays&m.bit() == 0 {
 				index = min(index, progress.Match)

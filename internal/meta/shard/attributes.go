@@ -60,6 +60,8 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 		if inode.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			assign(&inode.Abandoned, op.Abandoned)
 			u.setHistory(inode, op.History)
+		} else if op.History.GetRemovedTime() != 0 {
+			u.setHistory(inode, op.History)
 		}
 	})
 }

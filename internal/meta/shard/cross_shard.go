@@ -27,6 +27,10 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if slices.ContainsFunc(request.Steps, func(step *pb.Step) bool { return len(step.GetReceiving()) > wire.MaxReceiving }) {
 		return nil, errManyReservations
 	}
+	dates := l.isAtLevelThree()
+	for _, step := range request.Steps {
+		step.DatesPredecessors = dates
+	}
 	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
 	}
@@ -63,7 +67,11 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		}
 	}
 	if slices.ContainsFunc(done.milestone.GetShards(), func(shard uint32) bool { return realm.Shard(shard) != l.machine.id }) {
-		if _, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, done.milestone); err != nil {
+		milestone := &pb.Milestone{Position: done.milestone.Position, Shards: done.milestone.Shards}
+		if step := request.Steps[0]; step.GetRemove() != nil || step.GetRename() != nil {
+			milestone.Vacated = wire.NamedInodes(step)
+		}
+		if _, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, milestone); err != nil {
 			return nil, err
 		}
 	}
@@ -146,6 +154,9 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	var plan *namespace.Plan
 	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
 		plan, err = namespace.For(request.Steps[0], view)
+	}
+	if err == nil && l.isAtLevelThree() {
+		err = view.handOnHistories(plan, request.Steps[0])
 	}
 	if err == nil {
 		err = l.prepareAll(attempt, plan, decision, request, view.position)

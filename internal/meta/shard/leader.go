@@ -59,6 +59,7 @@ type leader struct {
 	ahead      recallsAhead
 	alert      alert
 	rollCall   rollCall
+	leniency   wire.Leniency
 	courier    courier
 	closed     closedFiles
 	accounts   accounts

@@ -58,9 +58,6 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	if err := l.proposeAcquire(ctx, request); err != nil {
 		return nil, err
 	}
-	if request.Mappable {
-		l.guests.noteMappable(session, ino)
-	}
 	var reply *pb.AcquireReply
 	l.group.View(func(state pebble.Reader) {
 		if m.leases[ino].session != session {
@@ -228,6 +225,9 @@ func (l *leader) writersBelow(ctx context.Context, dir realm.Ino, files []realm.
 // tendGuests fences the sessions that have ignored a recall (R14), unless it is
 // the servers that keep them from flushing.
 func (l *leader) tendGuests() {
+	if l.leniency.Excuses(l.router.Node) {
+		return
+	}
 	var overdue []realm.Session
 	outage := l.outage()
 	l.group.View(func(pebble.Reader) {

@@ -63,8 +63,6 @@ type guest struct {
 	sending bool                 // See pb.AttendRequest.
 	hungUp  time.Time            // When its latest Attend broke off, or zero if that has not.
 
-	mappable map[realm.Ino]bool // See pb.AttendRequest. Each is among its pins.
-
 	contexts map[realm.Ino]*pb.Context
 	pushes   share.Peak // Of contexts.
 	flush    uint64     // Asked of it,
@@ -213,9 +211,6 @@ func (g *guests) isPinnedLocked(r records.Reader, ino realm.Ino) bool {
 
 func (g *guests) unpin(s *guest, ino realm.Ino) {
 	delete(s.pins, ino)
-	if delete(s.mappable, ino); len(s.mappable) == 0 {
-		s.mappable = nil
-	}
 	if g.pinned[ino]--; g.pinned[ino] == 0 {
 		delete(g.pinned, ino)
 	}
@@ -266,24 +261,6 @@ func (g *guests) recallLocked(ino realm.Ino, holder realm.Session) {
 	}
 }
 
-func (g *guests) noteMappable(id realm.Session, ino realm.Ino) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if s := g.sessions[id]; s != nil {
-		s.noteMappable(ino)
-	}
-}
-
-func (s *guest) noteMappable(ino realm.Ino) {
-	if _, isOpen := s.pins[ino]; !isOpen {
-		return
-	}
-	if s.mappable == nil {
-		s.mappable = map[realm.Ino]bool{}
-	}
-	s.mappable[ino] = true
-}
-
 // noteAwaited also forgets what has not been repeated.
 func (g *guests) noteAwaited(ino realm.Ino, session realm.Session, awaits []uint64) {
 	g.mu.Lock()
@@ -318,7 +295,6 @@ func (g *guests) describeRecall(ino realm.Ino, outage bool) *pb.RecallReply {
 		HolderIsSilent:      !outage && !holder.attends() && (holder == nil || !holder.unheard),
 		CountedMilliseconds: uint32(recall.ticks) * uint32(tick.Milliseconds()),
 		HolderAwaits:        slices.Sorted(maps.Keys(recall.awaits)),
-		HolderMayMap:        holder != nil && holder.mappable[ino],
 	}
 }
 
@@ -460,9 +436,6 @@ func (g *guests) report(s *guest, request *pb.AttendRequest) {
 	}
 	for _, ino := range request.Open {
 		g.addPin(s, realm.Ino(ino), request.UnpinBelow)
-	}
-	for _, ino := range request.Mappable {
-		s.noteMappable(realm.Ino(ino))
 	}
 	for ino, pin := range s.pins {
 		if pin < request.UnpinBelow {

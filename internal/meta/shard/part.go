@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -137,7 +138,7 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 	}
 	if changes := part.Changes; changes != nil {
 		for _, file := range changes.Files {
-			note(u.changeFile(file, changes, part.Time))
+			note(u.changeFile(file, part))
 		}
 		for _, ino := range changes.Releases {
 			note(u.release(session, realm.Ino(ino), changes))
@@ -189,9 +190,13 @@ func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) 
 
 func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	inode := u.Edit(realm.Ino(edit.Ino))
-	u.countRewrite(inode, u.replacedBy(edit, part))
+	u.countRewrite(inode, cmp.Or(edit.Replaced, u.replacedBy(edit, part)), part.DatesPredecessors)
 	u.changeLink(inode, edit, part.Time)
 	u.fillVacancy(inode, part)
+	if edit.GetsFinalName {
+		inode.Forerunners = nil
+	}
+	follow(inode, edit.Follows)
 	u.putInode(inode)
 	return inode
 }
@@ -221,11 +226,12 @@ func (u *update) noteOrphan(inode *pb.Inode) {
 	u.totals.Orphans++
 }
 
-func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {
+func (u *update) changeFile(change *pb.FileChange, part *pb.Part) *pb.Inode {
+	all, time := part.Changes, part.Time
 	file := u.Edit(realm.Ino(change.Ino))
 	file.Generation++
 	if keptBy(change) == 0 || change.Rewrites {
-		u.countRewrite(file, file)
+		u.countRewrite(file, file, part.DatesPredecessors && keptBy(change) == 0) // Writes in place have moved its mtime by now.
 	}
 	takeOver(file, change)
 	u.changeObjects(file, change)

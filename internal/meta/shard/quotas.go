@@ -140,7 +140,7 @@ func (l *leader) screen(ctx context.Context, request *pb.CommitRequest) (moved [
 		l.gather(ctx)
 		l.markSteps(request.Steps, demands, nil)
 	}
-	release, err := l.claimLastNames(ctx, request.Steps, demands)
+	release, err := l.claimRoom(ctx, request.Steps, demands)
 	if err != nil {
 		endTurn()
 		return nil, nil, err
@@ -156,16 +156,16 @@ func (l *leader) crossesQuota(step *pb.Step) bool {
 	return step.GetLink() != nil && len(l.quotasOver(step.GetLink().GetPlace().GetDir())) > 0
 }
 
-// markSteps returns the marks. It counts the names that others have claimed as used.
-func (l *leader) markSteps(steps []*pb.Step, demands []demand, claimed map[uint64]int64) (marks []bool) {
+// markSteps returns the marks. It counts what others have claimed as used.
+func (l *leader) markSteps(steps []*pb.Step, demands []demand, claimed map[uint64]sums.Sum) (marks []bool) {
 	l.group.View(func(pebble.Reader) {
 		taken := map[uint64]sums.Sum{}
 		for i, step := range steps {
 			step.OverQuota = false
 			for dir, more := range demands[i].added {
 				described := l.accounts.book.Describe(&l.machine.meter, dir)
-				described.UsedBytes += uint64(max(0, taken[dir].Bytes))
-				described.UsedFiles += uint64(max(0, taken[dir].Files) + claimed[dir])
+				described.UsedBytes += uint64(max(0, taken[dir].Bytes) + claimed[dir].Bytes)
+				described.UsedFiles += uint64(max(0, taken[dir].Files) + claimed[dir].Files)
 				step.OverQuota = step.OverQuota || !quota.Fits(described, more)
 			}
 			if marks = append(marks, step.OverQuota); !step.OverQuota {

@@ -478,6 +478,10 @@ func (p *snapshotsPage) fill(s scope) error {
 		return errHidden // The part that the caller may see would pass for the whole list.
 	}
 	p.paused = false
+	held := realm.Ino(cmp.Or(request.Forerunner, request.Dir))
+	if held != dir && !slices.Contains(s.Inode(dir, realm.Live).GetForerunners(), request.Forerunner) {
+		return nil
+	}
 	judged := 0
 	for snapshot := range holdersAskedFor(s.Reader, request) {
 		if p.paused = (!s.all() || request.BesidesIn != 0) && judged == snapshotsAtATime; p.paused {
@@ -485,15 +489,16 @@ func (p *snapshotsPage) fill(s scope) error {
 		}
 		judged, request.After = judged+1, snapshot.Sequence
 		at := realm.Position(snapshot.Sequence)
-		if snapshot.Hidden != nil {
+		showsDraft := snapshot.Hidden.GetDraft() && request.WithWithheld && s.hasDir(held, at)
+		if snapshot.Hidden != nil && !showsDraft {
 			continue
 		}
-		if !s.hasDir(dir, at) {
+		if !s.hasDir(held, at) {
 			if !request.WithWithheld || !s.hasDir(dir, realm.Live) {
 				continue
 			}
 			snapshot = &pb.Snapshot{Sequence: snapshot.Sequence}
-		} else if request.BesidesIn != 0 && snapshot.Dir != request.Dir && uint64(s.Parent(dir, at)) == request.BesidesIn {
+		} else if request.BesidesIn != 0 && snapshot.Dir != request.Dir && uint64(s.Parent(held, at)) == request.BesidesIn {
 			continue // Only here, or a caller could tell where a directory lay outside its subtrees.
 		}
 		if reply.More = p.size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {
@@ -505,7 +510,7 @@ func (p *snapshotsPage) fill(s scope) error {
 }
 
 func holdersAskedFor(r records.Reader, request *pb.SnapshotsRequest) iter.Seq[*pb.Snapshot] {
-	dir, after := realm.Ino(request.Dir), realm.Position(request.After)
+	dir, after := realm.Ino(cmp.Or(request.Forerunner, request.Dir)), realm.Position(request.After)
 	switch {
 	case request.Sequence != 0:
 		return func(yield func(*pb.Snapshot) bool) {

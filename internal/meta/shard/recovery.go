@@ -217,6 +217,7 @@ func (u *update) enterEra(start *pb.EraStart) {
 func (u *update) mend(mend *pb.ShardMend, time int64) {
 	if mend.ForgetTaken {
 		kv.DeleteUnder(u.state, u.keys.taken)
+		u.giveUpShelved()
 	}
 	if realm.Shard(mend.Shard) != u.id {
 		return
@@ -271,6 +272,9 @@ func (u *update) recovered(event *pb.Recovered) {
 	for _, number := range event.Tried {
 		kv.Delete(u.state, u.keys.traces.Uint(number))
 	}
+	for _, news := range event.Shelved {
+		u.shelve(news)
+	}
 	if event.More {
 		return
 	}
@@ -281,7 +285,7 @@ func (u *update) recovered(event *pb.Recovered) {
 	}
 	u.totals.Mending, u.totals.Relapse = false, 0
 	for key, value := range kv.Under(u.state, u.keys.traces) {
-		if kv.Decode[pb.RestoreTrace](value).Ended == 0 {
+		if trace := kv.Decode[pb.RestoreTrace](value); trace.Ended == 0 && trace.Shelf == nil {
 			kv.Delete(u.state, key)
 		}
 	}

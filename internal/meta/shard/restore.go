@@ -192,6 +192,7 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 		case *pb.Edit_Copy_:
 			budget -= u.copyInode(job, what.Copy, budget)
 		case *pb.Edit_Name_:
+			u.dropVacancy(job, what.Name)
 			if dir := what.Name.Dir; rewritten[dir] && !what.Name.Touch { // Once for each command is enough for the directory's inode.
 				u.SetEntry(realm.Ino(dir), what.Name.Entry)
 			} else {
@@ -236,8 +237,13 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		if u.Level == level.Disk5 {
 			inode.Context = nil
 		}
+		if job.Undo == nil { // A clone has had no path before.
+			inode.Forerunners = nil
+		} else if job.ListsForerunners && from.IsDir() && u.Inode(from, realm.Live).GetLinks() == 0 {
+			addForerunners(inode, edit.From)
+		}
 		if inode.Tag != 0 { // Two copies of one original must differ too.
-			inode.Tag ^= uint64(job.Time) << 1
+			inode.Tag = realm.CopyTag(inode.Tag, job.Time)
 		}
 		u.totals.Inodes++
 	}

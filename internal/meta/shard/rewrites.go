@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -14,12 +16,15 @@ import (
 
 // countRewrite records in a file that its contents take the place of all those of `replaced`, which may
 // be the file itself or nil. That lets the check of frames notice half a second take when no snapshot has the first.
-func (u *update) countRewrite(file, replaced *pb.Inode) {
+func (u *update) countRewrite(file, replaced *pb.Inode, dates bool) {
 	if u.level() < level.Two || replaced.GetMode()&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
-	file.WrittenIndex = u.totals.Index
-	file.Removals, file.RemovedIndex = replaced.Removals, replaced.RemovedIndex
+	file.WrittenIndex, file.Patches, file.UnpatchedSize = u.totals.Index, 0, 0
+	file.Removals, file.RemovedIndex, file.RemovedTime = replaced.Removals, replaced.RemovedIndex, replaced.RemovedTime
+	if file.PreviousMtime = previousAfter(replaced); !dates {
+		file.PreviousMtime = 0
+	}
 	switch {
 	case replaced.Size == 0: // It was a placeholder, or its truncation has been counted.
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites, replaced.ReplacedSize
@@ -30,13 +35,26 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 	}
 }
 
+// previousAfter returns Inode.previous_mtime for what takes a file's place.
+func previousAfter(file *pb.Inode) int64 {
+	if file.Size == 0 || file.Abandoned {
+		return file.PreviousMtime
+	}
+	return cmp.Or(file.WrittenMtime, file.Mtime)
+}
+
 // noteWriting places a change in the order of the shard's files. An amendment leaves its file where it was.
 func (u *update) noteWriting(file *pb.Inode, change *pb.FileChange) {
 	if !change.Amends {
 		file.WrittenIndex, file.WrittenMtime, file.PatchedIndex = u.totals.Index, 0, 0
-		return
+	} else {
+		file.WrittenMtime = cmp.Or(file.WrittenMtime, file.Mtime)
 	}
-	if file.WrittenMtime = cmp.Or(file.WrittenMtime, file.Mtime); change.Patches {
+	file.Patches = uint32(max(0, int64(file.Patches)+int64(change.MorePatches)))
+	if file.UnpatchedSize = cmp.Or(file.UnpatchedSize, file.Size); file.Patches == 0 {
+		file.UnpatchedSize = 0
+	}
+	if file.Patches > 0 || change.Amends && change.Patches {
 		file.PatchedIndex = u.totals.Index
 	}
 }
@@ -63,21 +81,40 @@ func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
 	isRenamed := func(other *pb.Part_EntryEdit) bool {
 		return other.Entry.Ino == edit.Was && !bytes.Contains(other.Entry.Name, name)
 	}
-	if u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed) {
-		return
+	switch {
+	case edit.Leaves.GetRemovals() > 0 || len(edit.Leaves.GetForerunners()) > 0:
+		u.putVacancy(edit, proto.CloneOf(edit.Leaves))
+	case edit.Leaves != nil:
+		kv.Delete(u.state, u.keys.vacancies.Uint(edit.Dir).Bytes(name))
+	case u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed):
+	default:
+		if vacancy := vacancyOf(u.Inode(was, realm.Live)); vacancy != nil {
+			if !part.DatesPredecessors {
+				vacancy.PreviousMtime = 0
+			}
+			u.putVacancy(edit, vacancy)
+		}
 	}
-	file := u.Inode(was, realm.Live)
+}
+
+// vacancyOf returns what a file leaves, or nil. It takes nil too.
+func vacancyOf(file *pb.Inode) *pb.Vacancy {
 	if file.GetMode()&syscall.S_IFMT != syscall.S_IFREG || file.Size == 0 && file.Rewrites+file.Removals == 0 {
-		return
+		return nil
 	}
-	u.totals.Vacancies++
-	vacancy := &pb.Vacancy{Number: u.totals.Vacancies, Ino: file.Ino, Index: u.totals.Index, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex}
+	vacancy := &pb.Vacancy{Ino: file.Ino, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex, PreviousMtime: previousAfter(file)}
 	if file.Size == 0 { // It was a placeholder, or its truncation has been counted.
 		vacancy.Removals, vacancy.Size = vacancy.Removals-1, file.ReplacedSize
 	} else if file.Abandoned {
 		vacancy.Size = 0
 	}
-	place, slot := kv.Key(nil).Uint(edit.Dir).Bytes(name), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
+	return vacancy
+}
+
+func (u *update) putVacancy(edit *pb.Part_EntryEdit, vacancy *pb.Vacancy) {
+	u.totals.Vacancies++
+	vacancy.Number, vacancy.Index = u.totals.Vacancies, u.totals.Index
+	place, slot := kv.Key(nil).Uint(edit.Dir).Bytes(edit.Entry.Name), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
 	var oldest kv.Key
 	kv.Read(u.state, slot, func(value []byte) { oldest = u.keys.vacancies.Bytes(value) })
 	if oldest != nil && kv.Get[pb.Vacancy](u.state, oldest).GetNumber() == vacancy.Number-maxVacancies {
@@ -102,9 +139,9 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 			continue
 		}
 		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
-			file.Removals, file.RemovedIndex = vacancy.Removals, vacancy.Index
+			file.Removals, file.RemovedIndex, file.RemovedTime = vacancy.Removals, vacancy.Index, vacancy.Time
 			if file.Rewrites == 0 {
-				file.ReplacedSize = vacancy.Size
+				file.ReplacedSize, file.PreviousMtime = vacancy.Size, vacancy.PreviousMtime
 			}
 		}
 	}
@@ -114,7 +151,8 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
-		file.WrittenMtime, file.PatchedIndex = history.WrittenMtime, history.PatchedIndex
+		file.RemovedTime, file.PreviousMtime, file.UnpatchedSize = history.RemovedTime, history.PreviousMtime, history.UnpatchedSize
+		file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
 		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
 			file.WrittenIndex = 0
 		}

@@ -67,6 +67,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Flush, (*leader).flush)
 	handle(d, wire.Commit, (*leader).commit)
 	handle(d, wire.Prepare, (*leader).prepare)
+	handle(d, wire.Vacancy, (*leader).vacancy)
 	handle(d, wire.Judge, (*leader).judge)
 	handle(d, wire.Releasing, (*leader).releasing)
 	handle(d, wire.Named, (*leader).named)

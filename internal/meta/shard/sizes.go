@@ -84,7 +84,10 @@ func (l *leader) dirSizes(ctx context.Context, request *pb.DirSizesRequest) (*pb
 		return nil, wire.Malformed("ask about %d directories at a time", wire.MaxDirSizes)
 	}
 	m, reply := l.machine, &pb.DirSizesReply{}
-	var switching bool
+	var exact, switching bool
+	if l.group.View(func(pebble.Reader) { exact = m.sums.Exact() }); request.AtOnce && !exact {
+		return reply, nil
+	}
 	err := l.whenExact(ctx, func(state pebble.Reader) {
 		r := m.records.Read(state)
 		reply.Position = m.totals.Position

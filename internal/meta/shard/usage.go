@@ -231,7 +231,7 @@ func (l *leader) usage(ctx context.Context, request *pb.UsageRequest) (*pb.Usage
 		l.publishUsage()
 		reply, _ := book.Report(request)
 		reply = cmp.Or(reply, &pb.UsageReply{})
-		reply.Claimed = book.Claimed(request.ClaimsIn)
+		reply.Claimed, reply.ClaimedBytes = book.Claimed(request.ClaimsIn)
 		return reply, nil
 	case request.Fresh:
 		if err := l.whenExact(ctx, func(pebble.Reader) { l.accounts.book.Publish(&l.machine.meter) }); err != nil {

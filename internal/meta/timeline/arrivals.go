@@ -75,6 +75,9 @@ func (l *leader) arrival(ctx context.Context, request *pb.ArrivalRequest) (reply
 	l.group.View(func(state pebble.Reader) {
 		if inside(state, wire.Caller(ctx), request.Top) {
 			reply = &pb.ArrivalReply{Position: arrival(state, request.Dir, request.Top)}
+			if request.Dir != request.Top && !l.machine.recovering() { // A recovery only repeats what was allowed.
+				reply.Position = max(reply.Position, l.machine.totals.LostMovesUntil)
+			}
 		}
 	})
 	if reply == nil {

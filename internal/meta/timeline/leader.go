@@ -63,6 +63,8 @@ type leader struct {
 	stuckShare, flushShare share.Ledger  // These count stuck and flushes. Guarded by mu,
 	stuckPlaces            machinePlaces // and so is this.
 
+	leniency wire.Leniency // Only fenceSilent uses it.
+
 	complaints map[realm.Session]complaint // Guarded by mu.
 
 	reign     uint64

@@ -11,10 +11,12 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A shard has left a directory once it holds nothing below it, and snapshots then do without it (R2). The timeline does
-// not hear when a file goes. So after changes across shards, its leader goes through the directories and asks.
+// not hear when a file goes. So its leader asks before a removal or a rename is answered,
+// and goes through all directories after changes across shards.
 
 // dirsPerTick is the pace of such a pass.
 const dirsPerTick = 2048
@@ -112,9 +114,9 @@ func (l *leader) findLeavers() (complete bool) {
 				if silent[shard] {
 					break
 				}
-				leaving, err := l.askWhatWasLeft(shard, dirs)
-				if silent[shard] = err != nil; len(leaving.GetDirs()) > 0 {
-					_, err = propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Leaving_{Leaving: leaving}})
+				leaving, err := l.askWhatWasLeft(l.ctx, shard, &pb.DirSizesRequest{Dirs: dirs})
+				if silent[shard] = err != nil; err == nil {
+					err = l.commitLeaving(l.ctx, leaving)
 				}
 				complete = complete && err == nil
 			}
@@ -140,19 +142,63 @@ func (m *Machine) guestsFrom(state pebble.Reader, from kv.Key) (guests map[uint3
 	return guests, nil
 }
 
-func (l *leader) askWhatWasLeft(shard uint32, dirs []uint64) (*pb.TimelineCommand_Leaving, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, wire.LongPoll)
+func (l *leader) askWhatWasLeft(ctx context.Context, shard uint32, request *pb.DirSizesRequest) (*pb.TimelineCommand_Leaving, error) {
+	ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
 	defer cancel()
-	header := &pb.Header{Shard: shard, Position: restorer{l}.Position()}
-	reply, err := wire.DirSizes.Ask(ctx, l.router, realm.Shard(shard), &pb.DirSizesRequest{Header: header, Dirs: dirs})
+	request.Header = &pb.Header{Shard: shard, Position: restorer{l}.Position()}
+	reply, err := wire.DirSizes.Ask(ctx, l.router, realm.Shard(shard), request)
 	if err != nil {
 		return nil, err
 	}
 	leaving := &pb.TimelineCommand_Leaving{Shard: shard, Position: reply.Position}
 	for i, size := range reply.Sizes {
 		if size.Files == 0 && size.Dirs == 0 {
-			leaving.Dirs = append(leaving.Dirs, dirs[i])
+			leaving.Dirs = append(leaving.Dirs, request.Dirs[i])
 		}
 	}
 	return leaving, nil
+}
+
+func (l *leader) commitLeaving(ctx context.Context, leaving *pb.TimelineCommand_Leaving) (err error) {
+	if len(leaving.Dirs) > 0 {
+		_, err = propose[pb.Empty](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Leaving_{Leaving: leaving}})
+	}
+	return err
+}
+
+// findLeaversAt asks the shards that have just applied a change, apart from those that go down only with the timeline.
+// A caller is waiting, so it leaves a shard that is slow, or is adding up its sizes, to the next pass.
+func (l *leader) findLeaversAt(ctx context.Context, change *pb.Milestone) {
+	if len(change.GetVacated()) == 0 || !l.isAtLevelThree() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tick)
+	defer cancel()
+	current, _ := l.crews()
+	for _, shard := range change.Shards {
+		var dirs []uint64
+		if roster.CrewOf(current, realm.Shard(shard)) != roster.CrewOf(current, realm.Timeline) {
+			l.group.View(func(state pebble.Reader) { dirs = l.machine.hostsOf(state, shard, change.Vacated) })
+		}
+		if len(dirs) == 0 {
+			continue
+		}
+		if leaving, err := l.askWhatWasLeft(ctx, shard, &pb.DirSizesRequest{Dirs: dirs, AtOnce: true}); err == nil {
+			_ = l.commitLeaving(ctx, leaving) // After a failure the next pass tries again.
+		}
+	}
+}
+
+// hostsOf returns those of some directories, and of their ancestors, that a shard can have left by leaving the former.
+func (m *Machine) hostsOf(state pebble.Reader, shard uint32, vacated []uint64) (dirs []uint64) {
+	for _, ino := range vacated {
+		for ino != 0 && realm.Ino(ino).Shard() != realm.Shard(shard) && !slices.Contains(dirs, ino) && len(dirs) < wire.MaxDirSizes {
+			dir := readDir(state, ino)
+			if slices.Contains(m.presentIn(dir), shard) {
+				dirs = append(dirs, ino)
+			}
+			ino = dir.GetParent()
+		}
+	}
+	return dirs
 }

@@ -89,6 +89,9 @@ func (l *leader) hasChanged(ctx context.Context, pin *pb.Snapshot, position uint
 }
 
 func (l *leader) holdPins(ctx context.Context, request *pb.HoldPinsRequest) (*pb.PinHolds, error) {
+	if request.Take.GetDraft() && (wire.Caller(ctx).ReadOnly || !l.isAtLevelThree()) {
+		return nil, wire.Refused(syscall.EROFS)
+	}
 	if former := request.Former; former != nil && l.guardSession(ctx, former.Session, former.Pass) != nil {
 		request.Former = nil // The client may have been given another credential.
 	}

@@ -13,7 +13,7 @@ import (
 // pinTable is a copy of the stored pins and holds, with the counts that follow from them. Its messages are never changed.
 type pinTable struct {
 	snapshots map[uint64]*pb.Snapshot // By sequence.
-	byDir     map[uint64][]uint64     // The sequences, ascending.
+	byDir     map[uint64][]uint64     // The sequences of those that tasks share, ascending.
 	holds     map[realm.Session]*pb.PinHolds
 
 	holders     counts            // By sequence.
@@ -45,7 +45,9 @@ func loadPins(state pebble.Reader) *pinTable {
 }
 
 func (t *pinTable) add(pin *pb.Snapshot) {
-	t.snapshots[pin.Sequence], t.byDir[pin.Dir] = pin, append(t.byDir[pin.Dir], pin.Sequence)
+	if t.snapshots[pin.Sequence] = pin; !pin.Hidden.GetDraft() {
+		t.byDir[pin.Dir] = append(t.byDir[pin.Dir], pin.Sequence)
+	}
 }
 
 func (t *pinTable) remove(pin *pb.Snapshot) {

@@ -64,13 +64,13 @@ func (u update) takePin(choice *pb.PinChoice, holds *pb.PinHolds) (*pb.Snapshot,
 	case u.delaysSnapshotOf(choice.Dir), u.lacksAlert(u.presentShards(u.state, choice.Dir)):
 		return nil, syscall.EAGAIN
 	}
-	return u.createPin(choice.Dir, choice.Except), 0
+	return u.createPin(choice), 0
 }
 
 // pinToShare returns nil if a caller with these subtrees needs a new one.
 func (m *Machine) pinToShare(choice *pb.PinChoice, subtrees []realm.Ino) *pb.Snapshot {
 	pin := m.pins.newest(choice.Dir)
-	if pin == nil || pin.Sequence <= choice.Position && pin.Sequence != choice.Unchanged || m.level() >= level.Three && !staysWith(pin, subtrees) {
+	if pin == nil || choice.Draft || pin.Sequence <= choice.Position && pin.Sequence != choice.Unchanged || m.level() >= level.Three && !staysWith(pin, subtrees) {
 		return nil
 	}
 	return pin
@@ -82,10 +82,11 @@ func staysWith(pin *pb.Snapshot, subtrees []realm.Ino) bool {
 	return len(subtrees) == 0 || slices.ContainsFunc(pin.Hidden.Within, func(dir uint64) bool { return slices.Contains(subtrees, realm.Ino(dir)) })
 }
 
-func (u update) createPin(dir uint64, except []uint64) *pb.Snapshot {
+func (u update) createPin(choice *pb.PinChoice) *pb.Snapshot {
+	dir := choice.Dir
 	pin := &pb.Snapshot{Sequence: u.next(), Dir: dir, Created: u.time, Shards: readDir(u.state, dir).Shards}
 	pin.Name = fmt.Append(nil, "_pin-", pin.Sequence) // No named snapshot can be called so.
-	pin.Hidden = &pb.Hidden{Credential: u.caller.GetName(), Except: except}
+	pin.Hidden = &pb.Hidden{Credential: u.caller.GetName(), Except: choice.Except, Draft: choice.Draft}
 	for ino := range u.upward(dir) {
 		pin.Hidden.Within = append(pin.Hidden.Within, ino)
 	}
@@ -124,6 +125,7 @@ func (u update) endHolds(session realm.Session, fenced bool) {
 	if !fenced || len(u.pins.holds[session].GetSequences()) == 0 {
 		u.releasePins(session)
 	}
+	u.dropDrafts(session)
 }
 
 func (u update) breakPin(sequence uint64) {

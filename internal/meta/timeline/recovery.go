@@ -206,6 +206,9 @@ func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
 	}
 	u.totals.Position, u.totals.Forgotten, u.totals.Reshuffled, u.totals.Frozen = begin.Era, begin.Era, begin.Era, begin.Era
 	u.totals.Restores = begin.Restores
+	if begin.LostMoves {
+		u.totals.LostMovesUntil = begin.Era
+	}
 	placement.Stamp(begin.Map, begin.Era)
 	u.cluster = u.cluster.With(begin.Map)
 	saved.Change(u.state, mapKeys, begin.Map)
@@ -243,9 +246,10 @@ func (u update) replaceSnapshot(snapshot *pb.Snapshot) {
 			u.totals.Snapshots--
 		}
 	}
-	kv.Put(u.state, keys.Bytes(snapshot.Name), snapshot)
-	u.listReservation(snapshot)
-	u.totals.Snapshots++
+	if pin := u.pins.snapshots[snapshot.Sequence]; pin.GetHidden().GetDraft() {
+		u.forgetPin(pin)
+	}
+	u.storeSnapshot(snapshot)
 }
 
 func (l *leader) proposeStep(ctx context.Context, step *pb.RecoveryStep) (*pb.Recovery, error) {
@@ -347,6 +351,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	var used, restores uint64
 	var known []*pb.MapChange
 	var resumed []uint64
+	var lostMoves bool
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		used, restores, known = max(m.totals.Position, m.totals.Witnessed), m.totals.Restores, []*pb.MapChange{m.cluster.Since(0)}
@@ -355,6 +360,8 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 			if follows && shard.Position < m.totals.Position || !follows && !shard.Lost {
 				err = fmt.Errorf("shard %d, which is applying the timeline's events", i+1)
 			}
+			isOnlyOlder := m.era() <= shard.Position && shard.Position < m.totals.Forgotten
+			lostMoves = lostMoves || !follows && !isOnlyOlder && m.level() >= level.Three
 			used, restores, known = max(used, shard.Position, shard.Serial), max(restores, shard.LastRestore), append(known, shard.Map)
 		}
 		resumed = m.resumable(state, standings)
@@ -377,6 +384,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	}
 	era := realm.NextEra(time.Now(), used)
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Postponed: postponed}
+	begin.LostMoves = lostMoves
 	if begin.Dismissed, err = l.findDismissed(standings); err != nil {
 		return err
 	}
@@ -436,6 +444,12 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 		return err
 	}
 	if err := l.addTraces(standings); err != nil {
+		return err
+	}
+	if found, err := l.giveNamesBack(); found || err != nil {
+		return err
+	}
+	if found, err := l.keepCopies(job); found || err != nil {
 		return err
 	}
 	if found, err := l.repeatRollback(standings); found || err != nil {

@@ -42,6 +42,9 @@ func (u update) unlistReservation(snapshot *pb.Snapshot) {
 
 // createAsked takes a client's snapshot. One that it replaces goes afterwards, so nobody gets in between.
 func (u update) createAsked(request *pb.CreateSnapshotRequest) *pb.SnapshotOutcome {
+	if request.Draft != 0 {
+		return u.nameDraft(request)
+	}
 	snapshot := request.Snapshot
 	if !snapshot.Reserves && request.Replaces == 0 || u.outside(snapshot.Dir) {
 		return u.createSnapshot(snapshot)

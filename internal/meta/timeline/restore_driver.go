@@ -206,6 +206,7 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 		return nil, err
 	}
 	request.Restore, request.Asker, request.SnapshotName = askedRestore(request.Restore), askerOf(ctx), nil
+	request.Restore.ListsForerunners = l.isAtLevelThree()
 	// A refusal goes through the log too, so that a ticket has one answer. A repeat of
 	// this request may be carried out meanwhile, and be the very reason for the refusal.
 	err := l.guardRestore(ctx, request)

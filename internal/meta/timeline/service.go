@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -163,8 +164,14 @@ func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand)
 }
 
 func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.SnapshotReply, error) {
+	if request.OnlyFlush {
+		return &pb.SnapshotReply{}, l.flush(ctx, request.Ticket, request.Snapshot.GetDir(), time.Duration(request.FlushNanoseconds))
+	}
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
+	}
+	if request.Draft != 0 && (request.Snapshot.Reserves || request.Replaces != 0 || !l.isAtLevelThree()) {
+		return nil, wire.Refused(syscall.EINVAL)
 	}
 	if (request.Snapshot.Reserves || request.Replaces != 0) && l.isAtLevelThree() {
 		return l.createReserved(ctx, request)
@@ -174,7 +181,15 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if err := l.flush(ctx, request.Ticket, request.Snapshot.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
 		return nil, err
 	}
-	return l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Create{Create: request}})
+	reply, err := l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Create{Create: request}})
+	if errors.Is(err, syscall.EEXIST) { // The caller must find it, though a draft gets its name later than its sequence.
+		var now *pb.Milestone
+		l.group.View(func(state pebble.Reader) { now = l.machine.milestone(state, request.Snapshot.Dir) })
+		if _, err := l.reach(ctx, now); err != nil {
+			return nil, err
+		}
+	}
+	return reply, err
 }
 
 func (l *leader) deleteSnapshot(ctx context.Context, request *pb.DeleteSnapshotRequest) (*pb.SnapshotReply, error) {
@@ -369,6 +384,7 @@ func (l *leader) reach(ctx context.Context, milestone *pb.Milestone) (*pb.Empty,
 	if err := l.awaitShards(ctx, milestone); err != nil {
 		return nil, err
 	}
+	l.findLeaversAt(ctx, milestone)
 	return &pb.Empty{}, l.checkEra(milestone)
 }
 

@@ -311,7 +311,10 @@ func (l *leader) callersLocked(id realm.Session) (shards []uint32) {
 
 // fenceSilent also fences those whom a revocation is about to silence.
 func (l *leader) fenceSilent() {
-	reasons := map[realm.Session]string{}
+	reasons, passed := map[realm.Session]string{}, tick
+	if l.leniency.Excuses(l.router.Node) {
+		passed = 0
+	}
 	l.group.View(func(pebble.Reader) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -320,7 +323,7 @@ func (l *leader) fenceSilent() {
 			if _, heard := l.silent[id]; !heard { // The leader before may have told it to rest.
 				l.silent[id] = -wire.HeartbeatRest(len(l.machine.sessions))
 			}
-			if l.silent[id] += tick; l.silent[id] > silenceLimit {
+			if l.silent[id] += passed; l.silent[id] > silenceLimit {
 				reasons[id] = "silent for " + wire.FenceAfter.String()
 			} else if roster.Revoked(l.machine.roster, session.Session.Holder.GetSerial()) {
 				reasons[id] = "its credential was revoked"

@@ -55,7 +55,8 @@ func (m *Machine) milestone(state pebble.Reader, dir uint64) *pb.Milestone {
 	return &pb.Milestone{Position: m.totals.Position, Shards: readDir(state, dir).GetShards()}
 }
 
-func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
+// checkName returns nil if a snapshot can get its name now, and otherwise the refusal.
+func (u update) checkName(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	if u.outside(snapshot.Dir) {
 		return refusal(syscall.EACCES)
 	}
@@ -63,12 +64,29 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	if dir == nil {
 		return refusal(syscall.ENOENT)
 	}
-	key, shards := snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name), u.presentIn(dir)
-	if existing := kv.Get[pb.Snapshot](u.state, key); existing != nil {
+	if existing := kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name)); existing != nil {
 		// Whoever is told that it exists must be able to read it.
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
 	}
-	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) || u.lacksAlert(shards) {
+	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) {
+		return refusal(syscall.EAGAIN)
+	}
+	return nil
+}
+
+func (u update) storeSnapshot(snapshot *pb.Snapshot) {
+	kv.Put(u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name), snapshot)
+	u.listReservation(snapshot)
+	u.totals.Snapshots++
+}
+
+func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
+	if refused := u.checkName(snapshot); refused != nil {
+		return refused
+	}
+	dir := readDir(u.state, snapshot.Dir)
+	shards := u.presentIn(dir)
+	if u.lacksAlert(shards) {
 		return refusal(syscall.EAGAIN)
 	}
 	// It lists the shards that have left too, since a recovery may take one back to before that.
@@ -76,9 +94,7 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	if !u.isUndo(snapshot) { // A recovery knows that by the date which it got when its tree was frozen.
 		u.date(snapshot)
 	}
-	kv.Put(u.state, key, snapshot)
-	u.listReservation(snapshot)
-	u.totals.Snapshots++
+	u.storeSnapshot(snapshot)
 	u.totals.LastSnapshot = snapshot.Sequence
 	u.emit(&pb.Event{What: &pb.Event_Created{Created: snapshot}})
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: &pb.Milestone{Position: snapshot.Sequence, Shards: shards}}

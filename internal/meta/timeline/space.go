@@ -5,6 +5,7 @@ import "github.com/realmfs/realmfs/internal/placement"
 // sumSpaceLocked keeps the last sums until every store that is up has reported. A new leader's are 0, which clients ignore.
 func (l *leader) sumSpaceLocked(cluster *placement.Map) {
 	var free, capacity uint64
+	byDomain := map[string][]uint64{}
 	for _, store := range cluster.Stores {
 		if store.Out || store.Draining {
 			continue
@@ -12,6 +13,9 @@ func (l *leader) sumSpaceLocked(cluster *placement.Map) {
 		status := l.health[store.Id].Status
 		if status == nil && !store.Down {
 			return
+		}
+		if status != nil {
+			byDomain[store.Domain] = append(byDomain[store.Domain], status.FreeBytes)
 		}
 		free += status.GetFreeBytes() / placement.Replicas
 		capacity += status.GetCapacityBytes() / placement.Replicas
@@ -22,5 +26,6 @@ func (l *leader) sumSpaceLocked(cluster *placement.Map) {
 			}
 		}
 	}
-	l.free, l.capacity = free, capacity
+	l.free = placement.Usable(cluster, byDomain)
+	l.capacity = capacity - (free - l.free) // What no write can use is not in use either.
 }

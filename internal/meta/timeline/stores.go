@@ -227,7 +227,9 @@ func (l *leader) arrangeStores(ctx context.Context, request *pb.ArrangeStoresReq
 		return nil, wire.Unavailable("the timeline's leader has yet to hear which stores are up")
 	}
 	policy := l.policy()
-	l.group.View(func(pebble.Reader) { policy.Backups = len(l.machine.totals.Backups.GetKept()) > 0 })
+	l.group.View(func(pebble.Reader) {
+		policy.Backups, policy.Unaccepted = len(l.machine.totals.Backups.GetKept()) > 0, l.machine.unaccepted()
+	})
 	change, refusal := placement.Arrange(cluster, health, request, policy)
 	return l.grant(ctx, cluster, change, refusal)
 }

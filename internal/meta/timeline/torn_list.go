@@ -69,10 +69,16 @@ func (u update) tryStoppedAfresh() {
 func (u update) emitRecovered() {
 	event := &pb.Recovered{}
 	for _, trace := range stoppedTraces(u.state) {
-		if trace.Tried || trace.SetAside != nil {
+		switch {
+		case trace.SetAsideAt != 0:
+			shelf := &pb.Shelf{Position: trace.SetAsideAt, From: trace.SetAsideFrom, Name: trace.SetAside}
+			event.Shelved = append(event.Shelved, &pb.RestoreTrace{Number: trace.Number, CutShort: trace.CutShort, Shelf: shelf})
+		case trace.Tried || trace.SetAside != nil:
 			event.Tried = append(event.Tried, trace.Number)
+		case trace.Shelf != nil:
+			event.Shelved = append(event.Shelved, &pb.RestoreTrace{Number: trace.Number})
 		}
-		if event.More = len(event.Tried) == stoppedBatch; event.More {
+		if event.More = len(event.Tried)+len(event.Shelved) == stoppedBatch; event.More {
 			u.emit(&pb.Event{What: &pb.Event_Recovered{Recovered: event}})
 			event = &pb.Recovered{}
 		}
@@ -128,8 +134,14 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 		}
 	}
 	ids, apart := map[uint64][]byte{}, newHistories(standings)
+	reopened := map[uint64]*pb.RestoreTrace{}
 	for i, shard := range standings {
 		err := l.visitTraces(realm.Shard(i+1), shard, 1, func(trace *pb.RestoreTrace) {
+			if shelf := trace.Shelf; shelf != nil && !isReopened(trace, standings) {
+				return
+			} else if shelf.GetPosition() > reopened[trace.Number].GetShelf().GetPosition() {
+				reopened[trace.Number] = trace
+			}
 			if id := idOf(trace); len(id) > 0 && highest >= level.Three {
 				ids[trace.Number] = id
 			}
@@ -147,6 +159,9 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 	}
 	for trace := range apart.inSomeOnly {
 		found[trace.Number] = trace
+	}
+	for number, trace := range reopened {
+		found[number], trace.Job, trace.Ended = trace, nil, max(trace.Ended, found[number].GetEnded())
 	}
 	maps.DeleteFunc(found, func(number uint64, trace *pb.RestoreTrace) bool {
 		return trace == nil || slices.Contains(resumed, number)
@@ -179,6 +194,9 @@ func (l *leader) addTraces(standings []*pb.ShardStanding) error {
 		for i, shard := range standings {
 			shard.Traces = nil
 			err := l.visitTraces(realm.Shard(i+1), shard, from, func(trace *pb.RestoreTrace) {
+				if l.staysShelved(trace) {
+					return
+				}
 				if shard.Traces = append(shard.Traces, trace); len(trace.Job) > 0 {
 					oldest = min(oldest, firstOf(kv.Decode[pb.Restore](trace.Job)))
 				}
@@ -207,7 +225,9 @@ func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder
 	if status.Recovery.GetPending() {
 		describeRescues(state, caller, status)
 	}
-	traces := slices.DeleteFunc(stoppedTraces(state), func(trace *pb.RestoreTrace) bool { return trace.DepartedFrom != 0 && trace.SetAside == nil })
+	traces := slices.DeleteFunc(stoppedTraces(state), func(trace *pb.RestoreTrace) bool {
+		return (trace.DepartedFrom != 0 || trace.Shelf != nil && !trace.Tried) && trace.SetAside == nil
+	})
 	if len(traces) > maxDescribed {
 		isUntouched := func(trace *pb.RestoreTrace) bool { return !trace.Tried && trace.SetAside == nil }
 		untouched := slices.DeleteFunc(slices.Clone(traces), func(trace *pb.RestoreTrace) bool { return !isUntouched(trace) })

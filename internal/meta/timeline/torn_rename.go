@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
@@ -26,7 +27,9 @@ import (
 func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, err error) {
 	var mark []byte
 	var stopped, repeated []*pb.RestoreTrace
+	var shelve bool
 	l.group.View(func(state pebble.Reader) {
+		shelve = l.machine.level() >= level.Three
 		mark, stopped = fmt.Appendf(nil, "%s%d", realm.HalfDoneMark, l.machine.era()), stoppedTraces(state)
 		for _, trace := range stopped {
 			if isRepeated(state, trace) {
@@ -37,16 +40,19 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 	for _, trace := range stopped {
 		var place *pb.Place
 		l.group.View(func(state pebble.Reader) {
-			if !trace.Renamed {
+			if !trace.Renamed && !isMended(state, trace, standings) {
 				place = halfDonePlace(state, repeated, trace, standings)
 			}
 		})
 		if place == nil {
 			continue
 		}
-		step := &pb.RecoveryStep_SetAside{Restore: trace.Number, From: place}
+		step := &pb.RecoveryStep_SetAside{Restore: trace.Number, From: place, Shelve: shelve}
 		if len(place.Name) == 0 {
-			step.To, err = append([]byte("*"), mark...), l.renameAllInRoot(mark)
+			step.To, err = append([]byte("*"), mark...), l.renameAllInRoot(func(place *pb.Place) ([]*pb.ShardMend, error) {
+				_, mends, err := l.planRename(place, mark)
+				return mends, err
+			})
 		} else {
 			step.To, step.Mends, err = l.planRename(place, mark)
 		}
@@ -92,7 +98,7 @@ func halfDonePlace(state pebble.Reader, repeated []*pb.RestoreTrace, trace *pb.R
 	switch {
 	case job.Undo == nil:
 		return top
-	case top != nil && !bytes.HasPrefix(top.Name, []byte(mend.FoundPrefix)) && !isMadeWhole(&pb.Place{Dir: job.Top}):
+	case top != nil && !bytes.HasPrefix(top.Name, []byte(mend.FoundPrefix)) && !isMadeWhole(top) && !isMadeWhole(&pb.Place{Dir: job.Top}):
 		return top // What a rollback by name has made may have been moved since, out of the reach of a repeat.
 	case isRepeated(state, trace) || !trace.CutShort && (!trace.Tried || isMadeWhole(job.Target)):
 		return nil
@@ -155,7 +161,7 @@ func (l *leader) planRename(place *pb.Place, mark []byte) (name []byte, _ []*pb.
 }
 
 // renameAllInRoot may be run again after an error.
-func (l *leader) renameAllInRoot(mark []byte) error {
+func (l *leader) renameAllInRoot(plan func(*pb.Place) ([]*pb.ShardMend, error)) error {
 	shard := realm.Root.Shard()
 	request := &pb.ListRequest{Header: &pb.Header{Shard: uint32(shard), Position: restorer{l}.Position()}, Dir: uint64(realm.Root)}
 	for {
@@ -168,7 +174,7 @@ func (l *leader) renameAllInRoot(mark []byte) error {
 				continue
 			}
 			step := &pb.RecoveryStep_SetAside{}
-			if _, step.Mends, err = l.planRename(&pb.Place{Dir: request.Dir, Name: entry.Name}, mark); err != nil {
+			if step.Mends, err = plan(&pb.Place{Dir: request.Dir, Name: entry.Name}); err != nil {
 				return err
 			}
 			if _, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_SetAside_{SetAside: step}}); err != nil {
@@ -188,6 +194,9 @@ func (u update) setAside(step *pb.RecoveryStep_SetAside) {
 	if trace := stoppedTrace(u.state, step.Restore); trace != nil {
 		if trace.Renamed = true; trace.SetAside == nil || len(step.Mends) > 0 {
 			trace.SetAsideFrom, trace.SetAside = step.From, step.To
+		}
+		if step.Shelve {
+			trace.SetAsideAt = u.totals.Position
 		}
 		u.putStopped(trace)
 	}

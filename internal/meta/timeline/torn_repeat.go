@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,7 +33,9 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 	})
 	for _, trace := range stopped {
 		job := switched(trace.Number, standings)
-		if trace.Tried || job.GetUndo() == nil {
+		var mended bool
+		l.group.View(func(state pebble.Reader) { mended = isMended(state, trace, standings) })
+		if trace.Tried || job.GetUndo() == nil || mended {
 			continue
 		}
 		shards, err := l.occupy(job)
@@ -42,7 +45,7 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 		if !isTorn(job, shards, standings) {
 			continue
 		}
-		if stored >= level.Three {
+		if stored >= level.Three && trace.Shelf == nil { // What an earlier recovery has put in lost+found is out of a repeat's reach.
 			job.Repeat = describeRepeat(job, shards, standings, eraBegan)
 		} else {
 			job.Snapshot = &pb.Snapshot{} // This has it refused. A leader of the last release would take back later saves.
@@ -51,6 +54,38 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 		l.group.View(func(state pebble.Reader) { found = stoppedTrace(state, trace.Number).GetUndo() != nil })
 		if found || err != nil {
 			return found, err
+		}
+	}
+	return false, nil
+}
+
+// keepCopies gives names back to the copies that a repeat has made twins of, and reports whether there were any.
+func (l *leader) keepCopies(job *mend.Job) (found bool, _ error) {
+	var repeats []*pb.Restore
+	l.group.View(func(state pebble.Reader) {
+		job.Timeline.Position = l.machine.totals.Position
+		for _, trace := range job.Standings[0].Traces { // Every shard has heard of this era's.
+			if repeat := kv.Decode[pb.Restore](trace.Job); repeat.Repeat != nil && repeat.Undo.Sequence > l.machine.era() {
+				if original := stoppedTrace(state, repeat.Undo.RescueOf); original != nil && isRepeated(state, original) {
+					repeats = append(repeats, repeat)
+				}
+			}
+		}
+	})
+	job.Find = func(ctx context.Context, dir uint64, name []byte) (uint64, error) {
+		edge, err := compare.NewTree(l.router, job.Timeline.Position, 0).Find(ctx, dir, name)
+		return edge.Ino, err
+	}
+	for _, repeat := range repeats {
+		steps, err := job.KeepCopies(l.ctx, repeat)
+		for _, mends := range steps {
+			step := &pb.RecoveryStep_SetAside{Mends: mends}
+			if _, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_SetAside_{SetAside: step}}); err != nil {
+				return false, err
+			}
+		}
+		if len(steps) > 0 || err != nil {
+			return true, err
 		}
 	}
 	return false, nil
@@ -72,6 +107,11 @@ func describeRepeat(job *pb.Restore, shards []uint32, standings []*pb.ShardStand
 		switch had := latestWhole(standing, repeat.First); {
 		case had != nil:
 			repeat.Parts = append(repeat.Parts, &pb.Repeat_Part{Shard: shard, Restore: had.Number, Began: had.Began})
+			for _, part := range slices.Concat(job.Repeat.GetEarlierParts(), job.Repeat.GetParts()) {
+				if part.Shard == shard && part.Restore < had.Number {
+					repeat.EarlierParts = append(repeat.EarlierParts, part)
+				}
+			}
 		case !slices.Contains(shards, shard):
 			repeat.Parts = append(repeat.Parts, &pb.Repeat_Part{Shard: shard, Restore: job.Number, Began: job.Time})
 		case traceAt(standing, job.Number) == nil:

@@ -1,5 +1,5 @@
 // Package caller looks up the thread behind a FUSE request, of which the kernel says little. It is the only part of the
-// mount that reads other processes' files in procfs. Of their memory it reads only the list of buffers of a readv or a writev.
+// mount that reads other processes' files in procfs. Of their memory it reads only the list of buffers of a readv or a writev, and how a path begins.
 //
 // A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it but what a Host shows.
 package caller

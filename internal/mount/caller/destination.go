@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"unsafe"
@@ -127,10 +128,14 @@ func sharedMappings(thread uint32, from, to uint64) (found []mapQuery) {
 	return found
 }
 
-// parseSharedMappings reads the format of proc_pid_maps(5).
-func parseSharedMappings(text string, from, to uint64) (found []mapQuery) {
+func parseSharedMappings(text string, from, to uint64) []mapQuery {
+	return parseMappings(text, from, to, func(rights string) bool { return rights[1] == 'w' && rights[3] == 's' })
+}
+
+// parseMappings reads the format of proc_pid_maps(5).
+func parseMappings(text string, from, to uint64, isWanted func(rights string) bool) (found []mapQuery) {
 	for line := range strings.Lines(text) {
-		if _, rest, _ := strings.Cut(line, " "); len(rest) < 4 || rest[1] != 'w' || rest[3] != 's' {
+		if _, rest, _ := strings.Cut(line, " "); len(rest) < 4 || !isWanted(rest[:4]) {
 			continue
 		}
 		var m mapQuery
@@ -149,7 +154,17 @@ func MapsForWriting(thread uint32, device, inode uint64) (maps, known bool) {
 		return false, false
 	}
 	text, err := os.ReadFile(pathOf(thread, "maps"))
-	return slices.ContainsFunc(parseSharedMappings(string(text), 0, math.MaxUint64), func(m mapQuery) bool {
+	return hasWritableMapping(string(text), device, inode), !errors.Is(err, os.ErrPermission)
+}
+
+// MapsForWriting reports whether any process that may be looked at has one.
+func (h Host) MapsForWriting(device, inode uint64) bool {
+	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // It fails only for a malformed pattern.
+	return slices.ContainsFunc(processes, func(dir string) bool { return hasWritableMapping(Thread(livingIn(dir)).read("maps"), device, inode) })
+}
+
+func hasWritableMapping(maps string, device, inode uint64) bool {
+	return slices.ContainsFunc(parseSharedMappings(maps, 0, math.MaxUint64), func(m mapQuery) bool {
 		return m.inode == inode && unix.Mkdev(m.major, m.minor) == device
-	}), !errors.Is(err, os.ErrPermission)
+	})
 }

@@ -1,17 +1,22 @@
 package caller
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // maxStrangers bounds the processes that a Family remembers not to have the file open, each of which takes a descriptor.
 const maxStrangers = 128
 
-// Family is the processes that had a file open at some moment, and their descendants. An orphan has no ancestor to show
+// mappersLimit ends the wait for a process that keeps its memory locked, since that may be waiting for this very mount.
+const mappersLimit = 2 * time.Second
+
+// Family is the processes that had a file open or mapped at some moment, and their descendants. An orphan has no ancestor to show
 // that. It is known by a descriptor of the file, or by being left in a member's session. A Family is not safe for concurrent use.
 type Family struct {
 	procfs, self  string
@@ -30,7 +35,7 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 	f.self, _ = os.Readlink(f.procfs + "/self")
 	dirs, _ := filepath.Glob(f.procfs + "/[0-9]*") // Without any, the family is empty.
 	for _, dir := range dirs {
-		if !f.isOpenIn(Thread(dir)) {
+		if !f.isOpenIn(Thread(dir)) && !f.mayBeMappedIn(dir) {
 			continue
 		}
 		if line := f.lineOf(Thread(dir)); len(line) > 0 {
@@ -42,6 +47,30 @@ func FamilyOf(procfs Host, device, inode uint64) *Family {
 		}
 	}
 	return f
+}
+
+func (f *Family) mayBeMappedIn(dir string) bool {
+	mapped := make(chan bool, 1)
+	go func() {
+		mapped <- filepath.Base(dir) != f.self && len(mappingsOf(livingIn(dir), f.device, f.inode)) > 0
+	}()
+	select {
+	case is := <-mapped:
+		return is
+	case <-time.After(mappersLimit):
+		return true
+	}
+}
+
+// livingIn returns a process's directory, or that of another thread if the first has ended.
+func livingIn(process string) string {
+	if _, err := os.Readlink(process + "/cwd"); errors.Is(err, os.ErrNotExist) {
+		threads, _ := filepath.Glob(process + "/task/*") // It may have gone.
+		if i := slices.IndexFunc(threads, func(t string) bool { return filepath.Base(t) != filepath.Base(process) }); i >= 0 {
+			return threads[i]
+		}
+	}
+	return process
 }
 
 // Has reports whether a thread's process is in the family.
@@ -102,7 +131,7 @@ func (f *Family) lineOf(thread Thread) (line []process) {
 func (f *Family) dirOf(id uint32) Thread { return Thread(f.procfs + "/" + strconv.Itoa(int(id))) }
 
 func (f *Family) isOpenIn(dir Thread) bool {
-	links, _ := filepath.Glob(string(dir) + "/fd/*") // The process may have gone.
+	links, _ := filepath.Glob(livingIn(string(dir)) + "/fd/*") // The process may have gone.
 	return filepath.Base(string(dir)) != f.self && slices.ContainsFunc(links, func(link string) bool { return leadsTo(link, f.device, f.inode) })
 }
 

@@ -172,9 +172,11 @@ func (t Thread) describe(runs uint64) Waiter {
 }
 
 // systemCall returns "" if it cannot be read in time.
-func (t Thread) systemCall() string {
+func (t Thread) systemCall() string { return readInTime(func() string { return t.read("syscall") }) }
+
+func readInTime(read func() string) string {
 	text := make(chan string, 1)
-	go func() { text <- t.read("syscall") }() // It ends with the execve that it waits for.
+	go func() { text <- read() }() // It ends with the execve or the fault that it waits for.
 	select {
 	case read := <-text:
 		return read

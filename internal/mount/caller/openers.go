@@ -52,20 +52,27 @@ func (h Host) MayHaveWriter(device, inode uint64) bool {
 		_ = unix.Close(fd) // It is only a path.
 		return true
 	}
-	file := fmt.Sprintf(" %02x:%02x %d ", unix.Major(device), unix.Minor(device), inode)
 	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // It fails only for a malformed pattern.
 	for _, process := range processes {
-		maps, _ := os.ReadFile(process + "/maps") // It may have gone.
-		for line := range strings.Lines(string(maps)) {
-			if !strings.Contains(line, file) {
-				continue
-			}
-			var start, end uint64
-			_, _ = fmt.Sscanf(line, "%x-%x", &start, &end) // The kernel has written it.
-			if link, err := os.Lstat(fmt.Sprintf("%s/map_files/%x-%x", process, start, end)); err != nil || link.Mode()&unix.S_IWUSR != 0 {
+		for _, mapping := range mappingsOf(process, device, inode) {
+			if link, err := os.Lstat(mapping); err != nil || link.Mode()&unix.S_IWUSR != 0 {
 				return true
 			}
 		}
 	}
 	return !h.ShowsAll()
+}
+
+// mappingsOf returns the links in procfs of a process's mappings of a file. It waits while the process has its memory locked.
+func mappingsOf(process string, device, inode uint64) (links []string) {
+	file := fmt.Sprintf(" %02x:%02x %d ", unix.Major(device), unix.Minor(device), inode)
+	maps, _ := os.ReadFile(process + "/maps") // It may have gone.
+	for line := range strings.Lines(string(maps)) {
+		if strings.Contains(line, file) {
+			var start, end uint64
+			_, _ = fmt.Sscanf(line, "%x-%x", &start, &end) // The kernel has written it.
+			links = append(links, fmt.Sprintf("%s/map_files/%x-%x", process, start, end))
+		}
+	}
+	return links
 }

@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,21 @@ func Seen(thread uint32) Thread { return Thread(pathOf(thread, "")) }
 type Hidden struct {
 	UID, GID uint32
 	Locks    bool // It takes or ends a lock.
+	Written  File // Zero if it is no write.
+}
+
+// cannotComeFrom reports whether the request is a write, and a thread's call is none to that file.
+func (who Hidden) cannotComeFrom(t Thread, call SystemCall) bool {
+	if who.Written == (File{}) || call.MayBeNarrow {
+		return false
+	}
+	switch call.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_FALLOCATE:
+		return !t.mayLeadTo(fmt.Sprint("fd/", uint32(call.Descriptor)), who.Written)
+	case unix.SYS_CLOSE, unix.SYS_EXIT_GROUP, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_GETDENTS64:
+		return true
+	}
+	return call.OnlyLooks() || call.Opens() || call.ChangesByPath()
 }
 
 // suspect is a thread that may have sent it.
@@ -72,10 +88,9 @@ func narrow(suspects []suspect, who Hidden, question func(Thread) bool) []suspec
 }
 
 func (s *suspect) isCleared(who Hidden) bool {
-	if used, _ := s.thread.schedule(); used-s.used > surelyBusy || s.thread.sleepsElsewhere() || strings.Contains(s.thread.read("status"), "\nState:\tZ") {
-		return true
-	} else if !isFUSE(s.thread.read("wchan")) {
-		return false
+	if function := s.thread.read("wchan"); !isFUSE(function) {
+		used, _ := s.thread.schedule()
+		return function != "0" || used-s.used > surelyBusy || strings.Contains(s.thread.read("status"), "\nState:\tZ")
 	}
 	text := s.thread.systemCall()
 	if text == "" || text == running {
@@ -83,8 +98,8 @@ func (s *suspect) isCleared(who Hidden) bool {
 	} else if s.call == "" {
 		s.call = text
 	}
-	number := ParseSystemCall(text).Number
-	return text != s.call || !who.Locks && (number == unix.SYS_FLOCK || number == unix.SYS_FCNTL)
+	call := ParseSystemCall(text)
+	return text != s.call || !who.Locks && (call.Number == unix.SYS_FLOCK || call.Number == unix.SYS_FCNTL) || who.cannotComeFrom(s.thread, call)
 }
 
 // actsAs compares the ids for file systems, which come last in their lines.

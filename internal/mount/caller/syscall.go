@@ -23,6 +23,8 @@ type SystemCall struct {
 	Count      uint64 // The third: of bytes or of buffers.
 	Offset     uint64 // The fourth.
 	Flags      uint64 // The sixth.
+	// MayBeNarrow says that the thread's stack and code lie where those of a 32-bit program do, whose calls have other numbers.
+	MayBeNarrow bool
 }
 
 // Unknown stands for a call that cannot be seen.
@@ -56,7 +58,8 @@ func ParseSystemCall(text string) SystemCall {
 	if err != nil {
 		return Unknown
 	}
-	return SystemCall{number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[5]}
+	isHigh := func(address string) bool { return len(address) > len("0xffffffff") }
+	return SystemCall{number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[5], !slices.ContainsFunc(fields[7:], isHigh)}
 }
 
 // Splices reports whether the call moves data between descriptors. After an error, the kernel may try the rest again and still return a count.
@@ -100,7 +103,10 @@ func (c SystemCall) ChecksEveryStep() bool {
 }
 
 // These are the numbers on amd64 of calls that newer processors lack. The C library still makes some of them.
-const oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink = 4, 6, 21, 82, 84, 87
+const (
+	oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink                     = 4, 6, 21, 82, 84, 87
+	oldMkdir, oldCreat, oldLink, oldSymlink, oldChmod, oldChown, oldLchown, oldMknod = 83, 85, 86, 88, 90, 92, 94, 133
+)
 
 // ShowsNoAttributes reports whether the call is known to use attributes only for checking permissions.
 func (c SystemCall) ShowsNoAttributes() bool {
@@ -165,7 +171,6 @@ func (c SystemCall) MayRename() bool {
 // ChangesByPath reports whether the call is known to change what a path leads to.
 // All such calls but bind walk their path a second time after ESTALE, and that one is left out.
 func (c SystemCall) ChangesByPath() bool {
-	const oldMkdir, oldCreat, oldLink, oldSymlink, oldChmod, oldChown, oldLchown, oldMknod = 83, 85, 86, 88, 90, 92, 94, 133
 	switch c.Number {
 	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
 		unix.SYS_TRUNCATE, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT,
@@ -182,13 +187,46 @@ func (c SystemCall) ChangesByPath() bool {
 	return isOpen && flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
 }
 
-// MayLeadToChange reports whether the call may change what a path leads to, or keep that for later calls to start from.
-func (c SystemCall) MayLeadToChange() bool {
+// changedPaths returns the addresses of the paths of a call that ChangesByPath.
+func (c SystemCall) changedPaths() []uint64 {
+	first, second, third, fourth := c.Descriptor, c.Address, c.Count, c.Offset
 	switch c.Number {
-	case unix.SYS_BIND, unix.SYS_CHDIR, unix.SYS_CHROOT, unix.SYS_MOUNT, unix.SYS_IO_URING_ENTER:
-		return true
+	case unix.SYS_LINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		return []uint64{second, fourth}
+	case unix.SYS_SYMLINKAT:
+		return []uint64{third}
+	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_OPENAT:
+		return []uint64{second}
 	}
-	return c.ChangesByPath() || c.OpensPath() || c.MayOpenPath()
+	switch c.Number {
+	case oldLink, oldRename:
+		return []uint64{first, second}
+	case oldSymlink:
+		return []uint64{second}
+	}
+	return []uint64{first}
+}
+
+// OnlyLooks reports whether the call is known to change nothing by a path, and to keep nothing that a later change could start from.
+// So no open counts: a descriptor for reading will do for unlinkat, fchmod, flock or an ioctl. Nor does readlink, whose answer is a path.
+func (c SystemCall) OnlyLooks() bool {
+	switch c.Number {
+	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_STATFS, unix.SYS_EXECVE,
+		unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR:
+		return !c.MayBeNarrow
+	}
+	isOld := c.Number == oldAccess && runtime.GOARCH == "amd64"
+	return !c.MayBeNarrow && (isOld || c.IsStat() || c.ReadsXattr())
+}
+
+// UsesContents reports whether the call is known to work on the contents of a file that is already open.
+func (c SystemCall) UsesContents() bool {
+	switch c.Number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_LSEEK, unix.SYS_MMAP,
+		unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		return !c.MayBeNarrow
+	}
+	return !c.MayBeNarrow && c.Splices()
 }
 
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.

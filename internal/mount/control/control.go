@@ -158,6 +158,7 @@ type Directory interface {
 	Cluster() uint64
 	Reset() (heldUpBy []string, err error)
 	Remount(token uint64, process uint32) Remounted
+	Drafter
 	Recipient
 	Reviewer
 	Keeper
@@ -180,6 +181,10 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
 		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
+	case opDraft:
+		out.Snapshot.Snapshot, err = dir.Draft(name, in.Flush)
+	case opNameDraft:
+		out.Snapshot.Snapshot, err = dir.NameDraft(name)
 	case opReceive:
 		out.Snapshot.Snapshot, out.Task.Source, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
 	case opStopReceiving:
@@ -276,6 +281,11 @@ func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, err
 
 // Snapshots returns those that hold a directory, oldest first.
 func Snapshots(dir string) ([]client.Snapshot, error) { return snapshotsAt(unix.AT_FDCWD, dir) }
+
+// SnapshotsAndDrafts returns those that follow a sequence.
+func SnapshotsAndDrafts(dir string, after uint64) ([]client.Snapshot, error) {
+	return listSnapshots(unix.AT_FDCWD, dir, message{Operation: opListPast, After: after})
+}
 
 func snapshotsAt(base int, dir string) ([]client.Snapshot, error) {
 	return listSnapshots(base, dir, message{Operation: opList})

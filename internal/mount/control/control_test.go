@@ -46,6 +46,9 @@ func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, string,
 }
 func (visitor) StopReceiving() {}
 
+func (visitor) Draft(string, time.Duration) (client.Snapshot, error) { return largest(1), nil }
+func (visitor) NameDraft(string) (client.Snapshot, error)            { return largest(1), nil }
+
 func (visitor) Counters() client.Counters { return client.Counters{} }
 func (visitor) Cluster() uint64           { return 1 }
 func (visitor) Reset() ([]string, error)  { return nil, nil }

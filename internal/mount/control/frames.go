@@ -142,7 +142,7 @@ func (t mountedTree) isLiveAt(dir string, ino uint64) bool {
 }
 
 func (t mountedTree) in(s client.Snapshot) mountedTree {
-	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.Name + "/", s.Sequence, t.withRemovals}
+	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.EntryName() + "/", s.Sequence, t.withRemovals}
 }
 
 func (t mountedTree) KeptRange() (string, error) { return t.rule(opKeptRule, frames.RangeAttribute) }

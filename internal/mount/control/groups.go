@@ -37,7 +37,12 @@ const (
 	Noted = syscall.EALREADY
 	// errUnproved is its answer to a change without the proof.
 	errUnproved = syscall.ENOKEY
+	// ErrUnprovedGroups is its answer to a diff that depends on groups which it can neither see nor has had proved.
+	ErrUnprovedGroups = syscall.EIDRM
 )
+
+// Unproved is the group of a claim that admits to further groups, as in a user namespace that hides their numbers.
+const Unproved = 1<<32 - 1
 
 // A claim cannot be a snapshot's name, which would have a second underscore.
 const (
@@ -107,8 +112,10 @@ func prove(dir *os.File, change bool) (token uint64, readOnly error) {
 	if change {
 		readOnly = Claim{Writable: true, Token: token}.make(snap)
 	}
-	for _, group := range groups {
-		_ = Claim{Group: uint32(group), Token: token}.make(snap)
+	proved := slices.DeleteFunc(groups, func(group int) bool { return Claim{Group: uint32(group), Token: token}.make(snap) != nil })
+	held, _ := os.Getgroups()
+	if os.Geteuid() != 0 && len(proved) < len(held) && slices.ContainsFunc(held, func(group int) bool { return !slices.Contains(proved, group) }) {
+		_ = Claim{Group: Unproved, Token: token}.make(snap) // Its lookup is enough.
 	}
 	return token, readOnly
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -20,7 +21,7 @@ type Subject struct {
 	Ino uint64
 }
 
-// watch is call, and meanwhile tells progress, unless that is nil.
+// watch is call for work that needs a folder, and meanwhile tells progress, unless that is nil.
 func watch(dir string, in message, progress func(names uint64)) (message, error) {
 	var watcher sync.WaitGroup
 	done := make(chan struct{})
@@ -40,7 +41,17 @@ func watch(dir string, in message, progress func(names uint64)) (message, error)
 			}
 		})
 	}
-	return call(dir, in)
+	return inTurn(func() (message, error) { return call(dir, in) })
+}
+
+// inTurn repeats a request for as long as the user's other commands have all her folders.
+func inTurn(ask func() (message, error)) (message, error) {
+	for {
+		if out, err := ask(); !errors.Is(err, syscall.EAGAIN) {
+			return out, err
+		}
+		time.Sleep(progressEvery)
+	}
 }
 
 func serveFind(name string, out *message, dir Reviewer) (err error) {
@@ -79,6 +90,9 @@ func (s Subject) FindSnapshot(name string) (client.Snapshot, error) {
 // may not list. It gives ENOMEM if the mount has too little memory for this user.
 func (s Subject) Diff(from, to uint64, progress func(names uint64)) ([]client.Change, error) {
 	changes, _, err := s.diff(message{From: from, To: to}, progress)
+	if errors.Is(err, ErrUnprovedGroups) {
+		err = errors.New("the mount cannot tell which directories your groups may read; run this outside any user namespace, on a writable mount, or as root")
+	}
 	return changes, err
 }
 
@@ -128,7 +142,7 @@ func (s Subject) Rollback(to uint64, options RestoreOptions) (undo client.Snapsh
 // Clone is client.Client.Clone. Both must be in one mount, or it gives EXDEV.
 func (s Subject) Clone(from uint64, destination Subject, options RestoreOptions) error {
 	token := rand.Uint64()
-	_, err := call(s.Dir, message{dir: s.Ino, Operation: opOffer, Token: token, Name: []byte(s.Name), From: from})
+	_, err := watch(s.Dir, message{dir: s.Ino, Operation: opOffer, Token: token, Name: []byte(s.Name), From: from}, nil)
 	if err == nil {
 		_, err = watch(destination.Dir, message{Operation: opClone, Token: token, Name: []byte(destination.Name), ID: []byte(options.ID)}, options.Progress)
 	}

@@ -14,19 +14,19 @@ const (
 	opReleaseFor   operation = "release-for"
 )
 
-// Entries returns what the check of frames knows of the names in a directory, in order.
-func Entries(dir string) ([]frames.Entry, error) {
+// Entries returns what the check of frames knows of a directory and of all its names.
+func Entries(dir string) (frames.Page, error) {
 	return mountedTree{live: unix.AT_FDCWD, withRemovals: true}.listAll(dir)
 }
 
-func (t mountedTree) listAll(dir string) (all []frames.Entry, _ error) {
+func (t mountedTree) listAll(dir string) (all frames.Page, _ error) {
 	for after, more := "", true; more; {
 		page, err := t.List(dir, after)
 		if err != nil {
-			return nil, err
+			return frames.Page{}, err
 		}
-		if all, more = append(all, page.Entries...), page.More; len(all) > 0 {
-			after = all[len(all)-1].Name
+		if all.Dir, all.Entries, more = page.Dir, append(all.Entries, page.Entries...), page.More; len(all.Entries) > 0 {
+			after = all.Entries[len(all.Entries)-1].Name
 		}
 	}
 	return all, nil
@@ -36,7 +36,7 @@ func (t mountedTree) listAll(dir string) (all []frames.Entry, _ error) {
 func Unfinished(dir string) (map[string]bool, error) {
 	all, err := mountedTree{live: unix.AT_FDCWD}.listAll(dir)
 	names := map[string]bool{}
-	for _, entry := range all {
+	for _, entry := range all.Entries {
 		if entry.Writing {
 			names[entry.Name] = true
 		}
@@ -44,7 +44,7 @@ func Unfinished(dir string) (map[string]bool, error) {
 	return names, err
 }
 
-// SetHistory is client.Client.SetHistory, for root and the file's owner.
+// SetHistory is client.Client.SetHistory, for root and the file's owner. The empty name stands for the directory.
 func SetHistory(dir, name string, history client.History) error {
 	_, err := call(dir, message{Operation: opSetHistory, Name: []byte(name), History: history})
 	return err

@@ -42,6 +42,50 @@ func (d *Dentry[N]) detach() {
 	if d.isLatest() {
 		delete(d.dir.children, d.name)
 	}
+	if d.dir.displaced[d.child.ID] == d {
+		delete(d.dir.displaced, d.child.ID)
+	}
+}
+
+// displace ends the latest answer for a name, which another client has changed.
+func (i *Inode[N]) displace(name string) {
+	d := i.children[name]
+	if delete(i.children, name); d == nil || !d.child.ID.IsDir() || d.child.ID.ReadOnly() {
+		return
+	}
+	if i.displaced == nil {
+		i.displaced = map[client.Node]*Dentry[N]{}
+	}
+	i.displaced[d.child.ID] = d
+}
+
+// NoteRemoval follows this mount's removal of a name. The kernel marks as dead the directory that it had found there, which may be a displaced one.
+func (t *Table[N]) NoteRemoval(at Place[N]) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, d := range at.Dir.inode().displaced {
+		d.child.mayBeDead = d.child.mayBeDead || d.name == at.Name
+	}
+}
+
+// IsDisplaced reports whether the kernel has been told that a directory's name leads to it no longer.
+func (t *Table[N]) IsDisplaced(dir N) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := dir.inode()
+	return len(i.names) == 1 && i.names[0].dir.displaced[i.ID] == i.names[0]
+}
+
+// FollowReturn has the next lookup give a directory the node that it had under the same name before, if the kernel still
+// has that. Its locks then hold again, and a working directory or a bind mount there has its path back.
+func (t *Table[N]) FollowReturn(at Place[N], dir client.Node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if d := at.Dir.inode().displaced[dir]; d != nil && d.name == at.Name && t.knownLocked(at, dir) == nil {
+		if d.detach(); d.child.lookups > 0 && !d.child.moving && !d.child.mayBeDead && len(d.child.names) == 1 && d.child.names[0] == d {
+			d.child.addName(d.dir, d.name)
+		}
+	}
 }
 
 // addName makes the node the latest answer for a name.
@@ -50,6 +94,7 @@ func (i *Inode[N]) addName(dir *Inode[N], name string) *Dentry[N] {
 	if d != nil && d.child == i {
 		return d
 	}
+	dir.displace(name)
 	i.removeName(dir, name)
 	d = &Dentry[N]{dir: dir, name: name, child: i}
 	if dir.children == nil {
@@ -116,7 +161,7 @@ func (t *Table[N]) FollowRename(at Place[N], dir client.Node, mayFollow func(N) 
 	for _, n := range t.OpenNodes(dir) {
 		i := n.inode()
 		isBeside := func() bool {
-			return at.latest() == nil && !i.moving && len(i.names) == 1 && i.names[0].dir == at.Dir.inode()
+			return at.latest() == nil && !i.moving && !i.mayBeDead && len(i.names) == 1 && i.names[0].dir == at.Dir.inode()
 		}
 		t.mu.Lock()
 		was := isBeside()
@@ -158,7 +203,7 @@ func (t *Table[N]) knownLocked(at Place[N], id client.Node) *Inode[N] {
 func (t *Table[N]) Missing(at Place[N]) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(at.Dir.inode().children, at.Name)
+	at.Dir.inode().displace(at.Name)
 }
 
 // Dentry returns the latest answer for a name, or nil.

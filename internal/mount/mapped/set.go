@@ -54,6 +54,10 @@ type Change struct {
 	Blocks *File
 	// SyncRest, if set, is Inode.Sync for those of that file's pages that are not held up.
 	SyncRest func()
+	// Only, if set, leaves out all other files.
+	Only *File
+	// GivesUp, if set, is asked now and then whether to wait no longer.
+	GivesUp func() bool
 	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
 	SkipsOtherWriters bool
 	// FailsAtOtherWriter ends the wait with ErrOtherWriter at such a file.
@@ -102,7 +106,7 @@ func (s *Set) all() []*member {
 
 // Await returns once the mapped writes that came before a change are in the client's log, or ctx has ended.
 func (s *Set) Await(ctx context.Context, change Change) error {
-	todo := s.all()
+	todo := slices.DeleteFunc(s.all(), func(m *member) bool { return change.Only != nil && m.file != change.Only })
 	if len(todo) == 0 {
 		return nil
 	}
@@ -219,5 +223,6 @@ func (w *wait) pause(ctx context.Context) error {
 // givesUp avoids deadlock: a change that blocks a file waits neither for that one, nor for one that an earlier waiting change blocks.
 func (w *wait) givesUp(ctx context.Context, m *member) bool {
 	blocker := m.file.blocker.Load()
-	return blocker != 0 && blocker <= w.ticket || !m.file.IsMappable() || w.SkipsOtherWriters && m.inode.AwaitsOtherWriter(ctx)
+	return blocker != 0 && blocker <= w.ticket || !m.file.IsMappable() ||
+		w.GivesUp != nil && w.GivesUp() || w.SkipsOtherWriters && m.inode.AwaitsOtherWriter(ctx)
 }

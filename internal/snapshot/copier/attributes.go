@@ -43,12 +43,9 @@ func (c *Copier) keepAttributes(path string, source, destination *node) error {
 		settings = append(settings, setting{attribute, isKept})
 		return true
 	}
-	// An id that could be set is mapped, so only a mount's word can then show that it is another.
 	keepID := func(attribute string, compare func(a, b *node) likeness, uid, gid uint32) bool {
-		enough := same
-		return keep(attribute, func() bool { return compare(source, destination) >= enough }, func() error {
-			enough = unknown
-			if err := destination.chown(uid, gid); err != nil || compare(source, destination) != different {
+		return keep(attribute, func() bool { return compare(source, destination) == same }, func() error {
+			if err := destination.chown(uid, gid); err != nil || compare(source, destination) == same {
 				return err
 			}
 			return errUnmapped

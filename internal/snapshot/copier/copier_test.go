@@ -112,6 +112,14 @@ func TestAPatchCopiesItsPartsUnlessItNeedsANewHole(t *testing.T) {
 	p.shell(`[[ $(stat -c %b to/sparse) -lt 100 ]]`)
 }
 
+func TestNewRightsOfAKnownFileCopyNothing(t *testing.T) {
+	p := newTrees(t, `echo frame >from/f; cp -p from/f to/f; chmod g+s from/f`)
+	if counts := p.apply(Changes{Visit: []string{".", "f"}, Patches: map[string][]Extent{"f": nil}}); counts.Bytes != 0 {
+		t.Errorf("the run did %+v", counts)
+	}
+	p.wantEqual()
+}
+
 func TestReadingBackFindsOtherBytes(t *testing.T) {
 	p := newTrees(t, `printf take1 >same; printf take2 >other; printf take >short`)
 	sent := transfer{data: []Extent{{0, 5}}}

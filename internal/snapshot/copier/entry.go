@@ -87,7 +87,8 @@ func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 	if e.old.stat.Nlink > e.source.stat.Nlink && (len(stale) > 0 || !e.looksSame()) {
 		return false, nil // Its other names, which may be outside the destination, must keep what they have.
 	}
-	if e.source.kind() == unix.S_IFREG && !e.lendsSameRights() {
+	provedEqual := known && len(stale) == 0 && e.old.stat.Size == e.source.stat.Size
+	if e.source.kind() == unix.S_IFREG && !provedEqual && !e.lendsSameRights() {
 		return false, nil // Another user may have made the old file. Its bytes must not get the source's rights, nor the other way round.
 	}
 	if known && e.source.kind() == unix.S_IFREG {

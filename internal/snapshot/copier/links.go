@@ -12,9 +12,21 @@ import (
 type links struct {
 	mu sync.Mutex
 	// first has the first name that was met of each such file of the source.
-	first map[identity]*firstName
+	first map[life]*firstName
 	// owners says which file of the source each such file of the destination stands for.
 	owners map[identity]identity
+}
+
+// life tells a file from one that had its number earlier in the run.
+type life struct {
+	identity
+	born unix.StatxTimestamp
+}
+
+func lifeOf(n *node) life {
+	var stat unix.Statx_t
+	_ = unix.Statx(n.fd(), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BTIME, &stat) // Without a birth time, the number decides.
+	return life{n.identity(), stat.Btime}
 }
 
 type firstName struct {
@@ -24,16 +36,17 @@ type firstName struct {
 }
 
 func (l *links) meet(source *node, path string) (_ *firstName, isFirst bool) {
+	file := lifeOf(source)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if first := l.first[source.identity()]; first != nil {
+	if first := l.first[file]; first != nil {
 		return first, false
 	}
 	if l.first == nil {
-		l.first = map[identity]*firstName{}
+		l.first = map[life]*firstName{}
 	}
 	first := &firstName{path: path, done: make(chan struct{})}
-	l.first[source.identity()] = first
+	l.first[file] = first
 	return first, true
 }
 

@@ -15,8 +15,8 @@ type Marks interface {
 	SetUnfinished(dir, name string, unfinished bool) error
 	// KeepHistory gives the copies in a directory what their originals, in another that has Marks,
 	// know of being written again. Without that, half a second take would pass for a first.
-	// The function tells which of them have just been written.
-	KeepHistory(source, destination string, written func(name string) bool) error
+	// The function tells which of them have just been written. If exact, they have no past but their originals'.
+	KeepHistory(source, destination string, written func(name string) bool, exact bool) error
 }
 
 const (
@@ -58,12 +58,12 @@ func (c *Copier) keepMark(dir *directory, name string) {
 	}
 }
 
-func (c *Copier) keepHistory(ctx context.Context, dir *directory) {
+func (c *Copier) keepHistory(ctx context.Context, dir *directory, exact bool) {
 	if c.SourceMarks == nil || c.DestinationMarks == nil || ctx.Err() != nil {
 		return
 	}
 	written := func(name string) bool { was, _ := dir.written.Load(name); return was == true }
-	if err := c.DestinationMarks.KeepHistory(dir.source.path(), dir.destination.path(), written); err != nil {
+	if err := c.DestinationMarks.KeepHistory(dir.source.path(), dir.destination.path(), written, exact); err != nil {
 		c.lose(dir.path, "counts of rewrites", err)
 	}
 }

@@ -163,7 +163,7 @@ func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 		}
 		return err
 	})
-	w.keepHistory(ctx, dir)
+	w.keepHistory(ctx, dir, w.only != nil)
 	return w.awaitCloses(ctx, dir, names)
 }
 

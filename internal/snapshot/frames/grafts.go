@@ -11,10 +11,11 @@ import (
 )
 
 // A directory has two pasts: that of its path, which a check from further up sees, and that of its
-// inode, which a check that starts at it sees. A survey heeds both, but for its top directory only the second.
+// inode, which a check that starts at it sees. A survey heeds both. The second takes in its forerunners:
+// the directories that had its path, and were removed from there.
 
 // errWithheld says why a snapshot that is client.Snapshot.Withheld leaves a directory unchecked.
-var errWithheld = errors.New("an earlier snapshot has it outside this credential's subtrees, so a second take or a lost pass may not show")
+var errWithheld = errors.New("an earlier snapshot has it outside this credential's subtrees or in a closed directory, so a second take or a lost pass may not show")
 
 // holder is an earlier snapshot that has a directory, though not in its present parent.
 type holder struct {
@@ -36,7 +37,7 @@ func (s *survey) findHolders(d *directory) error {
 		case snapshot.Withheld && s.isWithheldAbove(d.path, snapshot.Sequence): // That directory answers for it.
 		case snapshot.Withheld:
 			d.holders = append(d.holders, holder{snapshot, errWithheld})
-		case err == nil && (d.path == "." || snapshot.Dir == d.ino): // No other path of the survey leads to it there.
+		case err == nil && (d.path == "." && s.snapshots[snapshot.Sequence].Tree == nil || snapshot.Dir == d.ino): // No other path of the survey leads to it there.
 			s.graft(d, snapshot)
 		default:
 			d.holders = append(d.holders, holder{snapshot, err})
@@ -106,7 +107,7 @@ func (s *survey) highestArrivals(dirs []*directory) (arrivals []*directory) {
 	unseen := map[sighting]bool{}
 	for _, d := range dirs {
 		for _, h := range d.holders {
-			unseen[sighting{h.Sequence, d.ino}] = true
+			unseen[sighting{h.Sequence, cmp.Or(h.Forerunner, d.ino)}] = true
 		}
 	}
 	if len(unseen) == 0 {
@@ -120,7 +121,7 @@ func (s *survey) highestArrivals(dirs []*directory) (arrivals []*directory) {
 		}
 	}
 	for _, d := range dirs {
-		d.holders = slices.DeleteFunc(d.holders, func(h holder) bool { return !unseen[sighting{h.Sequence, d.ino}] })
+		d.holders = slices.DeleteFunc(d.holders, func(h holder) bool { return !unseen[sighting{h.Sequence, cmp.Or(h.Forerunner, d.ino)}] })
 		if len(d.holders) > 0 && (arrivals == nil || strings.Count(d.path, "/") == strings.Count(arrivals[0].path, "/")) {
 			arrivals = append(arrivals, d)
 		}

@@ -85,6 +85,17 @@ func (s *shot) renderAgain(first, last int) {
 	s.render(s.passes[0], first, last)
 }
 
+// renderInPlace writes only the bytes that differ, which are few or many.
+func (s *shot) renderInPlace(first, last int) {
+	s.each(s.passes[0], first, last, func(p string) { oneOf(s, s.patch, s.overwrite)(p) })
+}
+
+func (s *shot) maybeStamp() {
+	if s.IntN(2) == 0 {
+		s.each(s.passes[0], s.first, s.last, s.patch)
+	}
+}
+
 func (s *shot) someFrame() string { return fmt.Sprintf(s.passes[0], s.first+s.IntN(s.last-s.first+1)) }
 
 // someFrames are neither none nor all.
@@ -242,6 +253,18 @@ var spoilings = map[string]func(s *shot){
 		s.renderAgain(s.someFrames())
 		s.each(s.passes[0], s.first, s.last, s.patch)
 	},
+	"half a second take in place, perhaps between patches of every frame": func(s *shot) {
+		s.maybeNewPass()
+		s.maybeStamp()
+		s.renderInPlace(s.first, s.first+s.IntN(s.last-s.first))
+		s.maybeStamp()
+	},
+	"half a second take that only a snapshot shows, perhaps between patches of every frame": func(s *shot) {
+		s.maybeStamp()
+		s.vacancies, s.removes = nil, true
+		s.renderAgain(s.someFrames())
+		s.maybeStamp()
+	},
 	"a rollback to half a second take": func(s *shot) {
 		s.renderAgain(s.someFrames())
 		midway := s.snapshot(shotDir)
@@ -275,6 +298,18 @@ var changes = map[string]func(s *shot){
 	},
 	"a pass that is moved in, and a whole second take": func(s *shot) { s.arrive(); s.render(s.passes[0], s.first, s.last) },
 	"a patch of every frame":                           func(s *shot) { s.maybeNewPass(); s.each(s.passes[0], s.first, s.last, s.patch) },
+	"a whole second take in place, perhaps between patches of every frame": func(s *shot) {
+		s.maybeNewPass()
+		s.maybeStamp()
+		s.renderInPlace(s.first, s.last)
+		s.maybeStamp()
+	},
+	"half a second take in place, and a whole take": func(s *shot) {
+		s.maybeNewPass()
+		s.renderInPlace(s.someFrames())
+		s.renderAgain(s.first, s.last)
+		s.maybeStamp()
+	},
 	"a renamed pass": func(s *shot) {
 		s.renamePass()
 		s.passes[0] = shotDir + "/%d"

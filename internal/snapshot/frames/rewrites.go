@@ -2,8 +2,11 @@ package frames
 
 import (
 	"cmp"
+	"path"
 	"slices"
+	"strings"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -17,18 +20,56 @@ func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
 	for i, then := range earlier {
 		counted[i] = then.counting(func(_ int, m *member) uint32 { return m.Removals.Count })
 	}
-	entries := make([]Entry, len(t.frames))
-	for i, m := range t.frames {
-		entries[i] = m.Entry
-	}
-	removals := TellingRemovals(entries)
+	removals := TellingRemovals(t.entries())
 	return s.rewrittenLast(t.counting(func(i int, _ *member) uint32 { return removals[i] }), counted)
+}
+
+// mixtureByDirs is mixtureByCounts for the removals of the directories in which only some of the frames lie.
+func (s *survey) mixtureByDirs(t take, earlier []take) (Ranges, error) {
+	if t = s.countingDirs(t); !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 }) {
+		return Ranges{}, nil
+	}
+	counted := make([]take, len(earlier))
+	for i, then := range earlier {
+		counted[i] = s.countingDirs(then)
+	}
+	if rewritten, err := s.mixtureByCounts(t, counted); len(rewritten) > 0 || err != nil {
+		return rewritten, err
+	}
+	return s.mixtureByRounds(t, counted)
+}
+
+// countingDirs returns the take with the history of each frame's own directories in place of the frame's.
+func (s *survey) countingDirs(t take) take {
+	t = t.counting(func(int, *member) uint32 { return 0 })
+	for _, m := range t.frames {
+		m.Rewrites, m.Removals = 0, client.Removals{}
+		for dir := path.Dir(m.path); dir != "." && !t.liesBelow(dir); dir = path.Dir(dir) {
+			l := s.dirs[dir].now
+			if t.snapshot.Sequence != 0 {
+				l = s.dirs[dir].past.at(t.snapshot.Sequence)
+			}
+			if l == nil { // The snapshot was grafted below it.
+				break
+			}
+			if m.Removals.Count += l.self.Removals.Count; l.self.Removals.Time > m.Removals.Time {
+				m.Removals.Time, m.Removals.Previous, m.ReplacedSize = l.self.Removals.Time, l.self.Removals.Previous, l.self.ReplacedSize
+			}
+		}
+		// Only times order the directories of a copy.
+		m.Mtime, m.WrittenIndex, m.Amendments = max(m.WrittenAt(), m.Removals.Time), 0, client.Amendments{}
+	}
+	return t
+}
+
+func (t take) liesBelow(dir string) bool {
+	return strings.HasPrefix(t.frames[0].path, dir+"/") && strings.HasPrefix(t.frames[len(t.frames)-1].path, dir+"/")
 }
 
 // TellingRemovals returns how many removals count for each frame of a sequence. One does not if a frame with the fewest
 // predecessors was written after it, since the take was not complete then: test frames were cleared out, or a task's output.
 func TellingRemovals(frames []Entry) []uint32 {
-	total := func(e Entry) uint32 { return e.Rewrites + e.Removals.Count }
+	total := Entry.predecessors
 	last := slices.MinFunc(frames, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(total(a), total(b)), cmp.Compare(b.WrittenIndex, a.WrittenIndex))
 	})
@@ -43,7 +84,10 @@ func TellingRemovals(frames []Entry) []uint32 {
 
 // removedBefore reports whether the last file that had e's name is known to have gone before another was written.
 func (e Entry) removedBefore(other Entry) bool {
-	return e.Removals.Index != 0 && e.Removals.Index < other.WrittenIndex && realm.Ino(e.Ino).Shard() == realm.Ino(other.Ino).Shard()
+	if e.Removals.Index != 0 && realm.Ino(e.Ino).Shard() == realm.Ino(other.Ino).Shard() {
+		return e.Removals.Index < other.WrittenIndex
+	}
+	return e.Removals.Time != 0 && e.Removals.Time < other.WrittenAt()
 }
 
 // counting returns the take with more rewrites for each frame.
@@ -96,7 +140,7 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 // byWriting orders frames by when they were written. It goes by their writers' clocks only where no shard can tell.
 func byWriting(a, b *member) int {
 	unordered := func(m *member) bool {
-		return m.WrittenIndex == 0 && (m.Rewrites+m.Removals.Count > 0 || m.Amendments.WrittenMtime != 0)
+		return m.WrittenIndex == 0 && (m.Rewrites+m.Removals.Count+m.Amendments.Patches > 0 || m.Amendments.WrittenMtime != 0)
 	} // It is a copy.
 	if a.WrittenIndex != b.WrittenIndex && !unordered(a) && !unordered(b) && realm.Ino(a.Ino).Shard() == realm.Ino(b.Ino).Shard() {
 		return cmp.Compare(a.WrittenIndex, b.WrittenIndex)

@@ -80,7 +80,7 @@ func (s *studio) write(p string, data []byte) {
 	}
 	s.edit(p, func(n *inode) {
 		if n.Size > 0 {
-			n.Rewrites, n.ReplacedSize = n.Rewrites+1, n.Size
+			n.Rewrites, n.ReplacedSize, n.removals.Previous = n.Rewrites+1, n.Size, n.Mtime
 		}
 		n.Generation, n.amendments = n.Generation+1, client.Amendments{}
 		n.data, n.Size, n.Mtime, n.WrittenIndex = data, uint64(len(data)), s.clock, uint64(s.clock)
@@ -90,9 +90,15 @@ func (s *studio) write(p string, data []byte) {
 // patch changes a file's header.
 func (s *studio) patch(p string) {
 	s.edit(p, func(n *inode) {
-		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), PatchedIndex: uint64(s.clock)}
+		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), Patches: n.amendments.Patches + 1, UnpatchedSize: n.Size, PatchedIndex: uint64(s.clock)}
 		n.Generation, n.Mtime = n.Generation+1, s.clock
 	})
+}
+
+// overwrite changes all but a file's header.
+func (s *studio) overwrite(p string) {
+	s.patch(p)
+	s.edit(p, func(n *inode) { n.amendments.WrittenMtime, n.WrittenIndex = 0, uint64(s.clock) })
 }
 
 func (s *studio) symlink(p, target string) {
@@ -104,7 +110,7 @@ func (s *studio) symlink(p, target string) {
 func (s *studio) remove(p string) {
 	if n := s.names[p]; s.vacancies != nil {
 		s.clock++
-		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock)}
+		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock), Previous: n.Mtime}
 		s.vacancies[p] = n
 	}
 	maps.DeleteFunc(s.names, func(other string, _ inode) bool { return isUnder(other, p) })

@@ -17,6 +17,7 @@ type take struct {
 	snapshot, until Snapshot
 	frames          []*member // Those in today's range.
 	files           []*member // All, by the numbers that they had then.
+	doubtful        bool      // It is a base that may be mixed itself.
 }
 
 // inodes has the lowest number of each file.
@@ -28,6 +29,14 @@ func (t take) inodes() map[uint64]int64 {
 		}
 	}
 	return numbers
+}
+
+func (t take) entries() []Entry {
+	entries := make([]Entry, len(t.frames))
+	for i, m := range t.frames {
+		entries[i] = m.Entry
+	}
+	return entries
 }
 
 // shifted returns the take as it would be in another sequence.
@@ -108,6 +117,8 @@ func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges,
 			return nil, err
 		} else if len(rewritten) == 0 {
 			bases = append(bases, t)
+		} else if t.doubtful = i > 0 && t.mayBeWholeAfter(earlier[i-1]); t.doubtful {
+			bases = append(bases, t)
 		}
 	}
 	return s.mixtureIn(now, now.seemsComplete(wanted), bases, earlier)
@@ -117,20 +128,28 @@ func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges,
 func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges, error) {
 	known := false
 	for _, base := range bases {
+		isNewer := base.lacks
 		if !slices.ContainsFunc(t.frames, base.holds) {
-			continue
+			if isNewer = base.replacedBy; !slices.ContainsFunc(t.frames, base.amendedInto) {
+				continue
+			}
 		}
-		replaces := func(m *member) bool { return base.frame(m.number) != nil && base.lacks(m) }
+		replaces := func(m *member) bool { return base.frame(m.number) != nil && isNewer(m) }
 		if !slices.ContainsFunc(t.frames, replaces) {
-			known = known || !slices.ContainsFunc(t.frames, base.lacks)
+			known = known || !base.doubtful && !slices.ContainsFunc(t.frames, base.lacks)
 		} else if whole, err := s.wasWhole(base); whole || err != nil {
-			return numbers(t.frames, base.lacks), err
+			return numbers(t.frames, isNewer), err
 		}
 	}
 	if known || !complete {
 		return Ranges{}, nil
 	}
-	return s.mixtureByCounts(t, earlier)
+	for _, mixture := range []func(take, []take) (Ranges, error){s.mixtureByCounts, s.mixtureByRounds, s.mixtureByPatches, s.mixtureByDirs} {
+		if rewritten, err := mixture(t, earlier); len(rewritten) > 0 || err != nil {
+			return rewritten, err
+		}
+	}
+	return Ranges{}, nil
 }
 
 func (s *survey) readEarlier(t take) error {

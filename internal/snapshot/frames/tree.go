@@ -1,7 +1,6 @@
 package frames
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +29,7 @@ type Tree interface {
 	Probe(path string, offset uint64) error
 	// Earlier returns a directory in older snapshots, oldest first, as trees that start at it. For the top
 	// directory those are all that hold it. For another, which has that inode and that parent, they lack
-	// the ancestors' snapshots in which it had the same parent. Some may be Withheld.
+	// the ancestors' snapshots in which it had the same parent. Some may be Withheld, and some show its Forerunner.
 	Earlier(dir string, ino, parent uint64) ([]Snapshot, error)
 }
 
@@ -68,7 +67,7 @@ func PageOf(listed client.Page) Page {
 			ReplacedSize: a.ReplacedSize, WrittenIndex: a.WrittenIndex, Mode: a.Mode, Rewrites: a.Rewrites, Writing: a.Writing,
 		}
 	}
-	page := Page{More: listed.More, Dir: Entry{Stat: stat(&listed.Dir)}}
+	page := Page{More: listed.More, Dir: Entry{Stat: stat(&listed.Dir), Removals: listed.Dir.Removals()}}
 	for _, entry := range listed.Entries {
 		if entry.Attr == nil { // It has been removed meanwhile, and counts as empty.
 			entry.Attr = &client.Attr{Node: entry.Node, Mode: entry.Type}
@@ -111,6 +110,3 @@ func (s Stat) sameContents(other Stat) bool {
 	}
 	return s.Mtime == other.Mtime && s.Size == other.Size && (s.Ino != other.Ino || s.Rewrites == other.Rewrites)
 }
-
-// WrittenAt is the mtime that a file had before it was amended.
-func (e Entry) WrittenAt() int64 { return cmp.Or(e.Amendments.WrittenMtime, e.Mtime) }

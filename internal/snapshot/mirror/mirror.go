@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/copier"
 	"github.com/realmfs/realmfs/internal/snapshot/send"
@@ -36,6 +37,9 @@ const maxRetryDelay = 10 * time.Minute
 
 // maxOutdatedListings is how many passes in a row may meet a change that their listing lacks.
 const maxOutdatedListings = 3
+
+// draftPause is the rest between two looks at a snapshot that is being checked.
+const draftPause = 500 * time.Millisecond
 
 var errNoSnapshots = errors.New("the source has no snapshot of its own; see 'realmfs snapshot schedule add'")
 
@@ -48,9 +52,11 @@ type Config struct {
 	Keep time.Duration
 	// Overwrite lets the first transfer replace changes that others have made at the destination.
 	Overwrite bool
-	Workers   int
-	Log       *slog.Logger
-	Progress  *Progress
+	// Once says that no later snapshot will be sent, so Overwrite cannot wait for one.
+	Once     bool
+	Workers  int
+	Log      *slog.Logger
+	Progress *Progress
 }
 
 // Mirror is not safe for concurrent use, but its Progress is.
@@ -162,16 +168,33 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 		return false, errNoSnapshots
 	}
 	m.Progress.noteListing(listed, base.Source, pending)
+	if len(pending) > 0 {
+		if early, err := m.mayOvertake(pending[0], base.Source, history.Source); err != nil || early {
+			time.Sleep(draftPause)
+			return false, err
+		}
+	}
 	if err := m.tidy(history, base, pending); err != nil {
 		return false, err
 	}
-	if len(pending) == 0 {
+	if len(pending) == 0 && m.Overwrite && m.Once {
+		return false, m.resend(ctx, history.Destination, base)
+	} else if len(pending) == 0 {
 		return true, nil
 	}
 	if err := m.transfer(ctx, pending[0], freeName(pending[0], history.Destination.Own())); err != nil {
 		return false, fmt.Errorf("snapshot %q: %w", pending[0].Name, err)
 	}
 	return false, nil
+}
+
+// mayOvertake reports whether a draft lies between the base and the next snapshot, or has got its name since the listing.
+func (m *Mirror) mayOvertake(next, base client.Snapshot, listed send.Listing) (bool, error) {
+	all, err := control.SnapshotsAndDrafts(m.Source, base.Sequence)
+	return slices.ContainsFunc(all, func(s client.Snapshot) bool {
+		return s.Dir == next.Dir && s.Sequence < next.Sequence &&
+			!slices.ContainsFunc(listed.Snapshots, func(known client.Snapshot) bool { return known.Sequence == s.Sequence })
+	}), err
 }
 
 // pendingAfter returns the snapshots that are still to be sent, oldest first. The base may be zero.

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -58,11 +59,22 @@ func (m *Mirror) transfer(ctx context.Context, next client.Snapshot, name string
 // unless there is none, or a newer copy has what the source has lost.
 func (m *Mirror) takeBack(ctx context.Context, destination send.Listing, base send.Pair) error {
 	m.Log.Warn("giving up a transfer, since its snapshot is gone", "dir", m.Destination)
-	isNewer := func(s client.Snapshot) bool { return send.IsCopy(s) && s.Sequence > base.Destination.Sequence }
-	if base.Source.Sequence == 0 || !destination.MayBeHalfChanged() || slices.ContainsFunc(destination.Own(), isNewer) {
+	if base.Source.Sequence == 0 || !destination.MayBeHalfChanged() || hasNewerCopy(destination, base) {
 		return send.GiveUp(m.Destination, destination)
 	}
 	return m.transfer(ctx, base.Source, base.Destination.Name)
+}
+
+// resend replaces the destination's own changes when there is no new snapshot to do so.
+func (m *Mirror) resend(ctx context.Context, destination send.Listing, base send.Pair) error {
+	if hasNewerCopy(destination, base) {
+		return errors.New("the source no longer has the destination's newest copy: take a snapshot of the source to overwrite with")
+	}
+	return m.transfer(ctx, base.Source, base.Destination.Name)
+}
+
+func hasNewerCopy(destination send.Listing, base send.Pair) bool {
+	return slices.ContainsFunc(destination.Own(), func(s client.Snapshot) bool { return send.IsCopy(s) && s.Sequence > base.Destination.Sequence })
 }
 
 // freeName adds the snapshot's time to a name that is taken, as when the source has used it twice.

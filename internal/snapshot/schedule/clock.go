@@ -162,8 +162,9 @@ func (r *round) revisit(ctx context.Context, wait time.Duration) {
 	}
 }
 
-// tend does nothing while a shard has yet to apply the directory's newest snapshot. A recovery
-// would delete that one, so it can take no other's place, and nor could any later one.
+// tend does nothing while a shard with a part of the directory has yet to apply its newest snapshot. A recovery
+// would not keep that one whole, so it can take no other's place, and nor could any later one.
+// While only a shard that has left is behind, snapshots are taken, but none expires.
 func (r *round) tend(ctx context.Context, t turn) error {
 	s := r.schedule
 	taken, spread := r.timeline.Realm(t.dir)
@@ -173,11 +174,20 @@ func (r *round) tend(ctx context.Context, t turn) error {
 	taken = slices.DeleteFunc(taken, func(snapshot *pb.Snapshot) bool { return snapshot.Schedule != s.Id })
 	slices.SortFunc(taken, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	chore, wanted := &pb.Chore{Schedule: s.Id, Dir: t.dir}, !t.taken
+	unwanted := expired(s, taken)
 	if len(taken) > 0 {
 		newest := taken[len(taken)-1]
-		if !r.isApplied(ctx, newest) {
-			r.later = append(r.later, turn{t.dir, t.taken, newest})
+		hasLeft := func(shard uint32) bool { return !slices.Contains(spread.Shards, shard) }
+		awaited := &pb.Snapshot{Name: newest.Name, Sequence: newest.Sequence, Shards: slices.DeleteFunc(slices.Clone(newest.Shards), hasLeft)}
+		if t.taken { // Only the expiry is left.
+			awaited = newest
+		}
+		if !r.isApplied(ctx, awaited) {
+			r.later = append(r.later, turn{t.dir, t.taken, awaited})
 			return nil
+		}
+		if !r.isApplied(ctx, newest) {
+			unwanted = nil
 		}
 		chore.Successor, chore.SuccessorName = newest.Sequence, newest.Name
 		wanted = wanted && r.isStale(ctx, newest, spread)
@@ -185,7 +195,6 @@ func (r *round) tend(ctx context.Context, t turn) error {
 	if wanted {
 		chore.Take = []byte(s.Name + time.Now().UTC().Format("-2006-01-02-150405"))
 	}
-	unwanted := expired(s, taken)
 	for _, snapshot := range unwanted[:min(len(unwanted), maxExpired)] {
 		chore.Expire = append(chore.Expire, snapshot.Name)
 	}

@@ -78,22 +78,30 @@ func parts(s *pb.Schedule) []string {
 // those the first of each day (UTC). It is the first, since that never changes as
 // time goes on. Hours and days without a snapshot do not count, so a pause costs none.
 func expired(s *pb.Schedule, taken []*pb.Snapshot) []*pb.Snapshot {
-	opens := func(i int, period time.Duration) bool {
-		return i == 0 || taken[i].Created/int64(period) != taken[i-1].Created/int64(period)
-	}
+	opensHour, opensDay := firsts(taken, time.Hour), firsts(taken, day)
 	var unwanted []*pb.Snapshot
 	last, hourly, daily := s.Last, s.Hourly, s.Daily
 	for i, snapshot := range slices.Backward(taken) {
 		switch {
 		case last > 0:
 			last--
-		case hourly > 0 && opens(i, time.Hour):
+		case hourly > 0 && opensHour[i]:
 			hourly--
-		case daily > 0 && opens(i, day):
+		case daily > 0 && opensDay[i]:
 			daily--
 		case snapshot.Hold == nil:
 			unwanted = append(unwanted, snapshot)
 		}
 	}
 	return unwanted
+}
+
+// firsts tells which snapshots are the first of their period. Their times are by the leaders' clocks, and so need not be in order.
+func firsts(taken []*pb.Snapshot, period time.Duration) []bool {
+	first, seen := make([]bool, len(taken)), map[int64]bool{}
+	for i, snapshot := range taken {
+		number := snapshot.Created / int64(period)
+		first[i], seen[number] = !seen[number], true
+	}
+	return first
 }

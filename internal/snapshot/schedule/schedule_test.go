@@ -33,6 +33,17 @@ func TestRetentionThinsOutStepByStep(t *testing.T) {
 	}
 }
 
+func TestClocksThatDisagreeUseUpNoPlaces(t *testing.T) {
+	var taken []*pb.Snapshot
+	// Two leaders take turns, and one is an hour ahead.
+	for _, minute := range []int64{0, 60, 120, 181, 122, 183, 124, 185, 126} {
+		taken = append(taken, &pb.Snapshot{Created: minute * int64(time.Minute)})
+	}
+	if got := expired(&pb.Schedule{Last: 1, Hourly: 4}, taken); len(got) != 4 || slices.ContainsFunc(taken[:4], func(s *pb.Snapshot) bool { return slices.Contains(got, s) }) {
+		t.Errorf("expired: %v", got)
+	}
+}
+
 func TestBadSchedulesAreRefused(t *testing.T) {
 	for i, spoil := range []func(*pb.Schedule){
 		func(*pb.Schedule) {},

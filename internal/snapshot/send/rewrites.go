@@ -18,28 +18,43 @@ import (
 type original struct {
 	frames.Entry
 	copy frames.Entry
+	// exact says that the copy's own counts tell nothing, since it may have been written anew for a patch or a rollback.
+	exact bool
 }
 
 // KeepHistory carries the counts of each file that may be a frame, and the order in which its sequence was written.
-func (mountMarks) KeepHistory(source, destination string, written func(name string) bool) error {
-	originals, err := control.Entries(source)
-	copies, otherErr := control.Entries(destination)
+func (mountMarks) KeepHistory(source, destination string, written func(name string) bool, exact bool) error {
+	from, err := control.Entries(source)
+	to, otherErr := control.Entries(destination)
 	if err = errors.Join(err, otherErr); errors.Is(err, control.ErrNotMounted) { // Another file system is mounted within the tree.
 		return nil
 	} else if err != nil {
 		return err
 	}
+	if from.Dir.Removals.Count > to.Dir.Removals.Count {
+		if err := control.SetHistory(destination, "", historyOf(from.Dir)); err != nil {
+			return err
+		}
+	}
+	originals, copies := from.Entries, to.Entries
 	alike, stale := map[string][]original{}, map[string]bool{} // By shape. A stale one has a file from before this run.
+	counts := map[string]int{}
 	for _, c := range copies {
+		counts[shapeOf(c.Name)]++
 		stale[shapeOf(c.Name)] = stale[shapeOf(c.Name)] || !written(c.Name)
 	}
 	for _, e := range originals {
 		i, found := slices.BinarySearchFunc(copies, e.Name, func(c frames.Entry, name string) int { return cmp.Compare(c.Name, name) })
 		if found && e.Mode&syscall.S_IFMT == syscall.S_IFREG && copies[i].Size == e.Size && copies[i].Mtime == e.Mtime && !frames.NeverCounts(e.Name) {
-			alike[shapeOf(e.Name)] = append(alike[shapeOf(e.Name)], original{e, copies[i]})
+			alike[shapeOf(e.Name)] = append(alike[shapeOf(e.Name)], original{e, copies[i], exact})
 		}
 	}
 	for shape, files := range alike {
+		if len(files) > 1 && len(files) == counts[shape] {
+			for i, f := range files {
+				files[i].exact = exact || f.isAmended() && written(f.Name)
+			}
+		}
 		for _, change := range historiesFor(files, !stale[shape]) {
 			if err := control.SetHistory(destination, change.name, change.History); err != nil {
 				return err
@@ -49,6 +64,8 @@ func (mountMarks) KeepHistory(source, destination string, written func(name stri
 	return nil
 }
 
+func (f original) isAmended() bool { return f.Amendments != client.Amendments{} }
+
 func shapeOf(name string) string { return strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "#") }
 
 type history struct {
@@ -57,7 +74,7 @@ type history struct {
 }
 
 // historiesFor returns what is to be set, in order. Each makes its file the one that was written last. That matters only where
-// the counts differ, and then all that follow must be set too. No count is lowered, since the copy may itself mix two takes.
+// the counts differ, and then all that follow must be set too. Only an exact count is lowered, since the copy may itself mix two takes.
 // It cannot if the whole sequence is new, and then all counts rise alike, until the copies' differ only as their originals' do.
 func historiesFor(files []original, allNew bool) (changes []history) {
 	first := files[0]
@@ -84,7 +101,13 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 	for i, count := range frames.TellingRemovals(entries) { // A copy could not tell which say nothing.
 		files[i].Removals.Count = count
 	}
-	if allNew {
+	fewest := slices.MinFunc(entries, func(a, b frames.Entry) int { return cmp.Compare(a.Amendments.Patches, b.Amendments.Patches) })
+	for i, late := range frames.PatchedLast(entries) { // Nor which patches.
+		if !late {
+			files[i].Amendments.Patches = fewest.Amendments.Patches
+		}
+	}
+	if allNew && !first.exact {
 		var ahead uint32
 		for _, f := range files {
 			ahead = max(ahead, total(f.copy)-min(total(f.copy), total(f.Entry)))
@@ -107,7 +130,8 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 
 // wanted returns the original's history if that is the longer, and else the copy's own.
 func (f original) wanted() (_ client.History, raised bool) {
-	if total(f.Entry) > total(f.copy) || total(f.Entry) == total(f.copy) && f.Amendments != f.copy.Amendments {
+	if f.exact && historyOf(f.Entry) != historyOf(f.copy) || total(f.Entry) > total(f.copy) ||
+		total(f.Entry) == total(f.copy) && (f.Amendments != f.copy.Amendments || total(f.Entry) > 0 && f.Removals.Previous != f.copy.Removals.Previous) {
 		return historyOf(f.Entry), true
 	}
 	return historyOf(f.copy), false
@@ -119,5 +143,8 @@ func historyOf(e frames.Entry) client.History {
 	if total(e) == 0 {
 		return client.History{Amendments: e.Amendments}
 	}
-	return client.History{Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize, Amendments: e.Amendments}
+	return client.History{
+		Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize,
+		RemovedTime: e.Removals.Time, Previous: e.Removals.Previous, Amendments: e.Amendments,
+	}
 }

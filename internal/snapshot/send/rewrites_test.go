@@ -13,7 +13,7 @@ func TestOnlyASequenceThatIsAllNewLosesItsCopysOwnDifferences(t *testing.T) {
 		counts := []uint32{2, 2, 1, 1}
 		files := make([]original, len(counts))
 		for i, count := range counts {
-			files[i] = original{frames.Entry{Name: fmt.Sprint(i + 1)}, frames.Entry{Stat: frames.Stat{Rewrites: count}}}
+			files[i] = original{frames.Entry{Name: fmt.Sprint(i + 1)}, frames.Entry{Stat: frames.Stat{Rewrites: count}}, false}
 		}
 		for _, change := range historiesFor(files, allNew) {
 			counts[change.name[0]-'1'] = change.Rewrites + change.Removals

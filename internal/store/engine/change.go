@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -206,11 +207,12 @@ func (c *change) drop(id ID, l *layout) {
 	c.e.drops++
 }
 
-// noteDamage marks versions as damaged, and returns how many were not marked before.
-func (e *Engine) noteDamage(ids ...ID) (int, error) {
+// noteDamage marks those of the versions that still have the extents that were found damaged,
+// and returns how many were not marked before.
+func (e *Engine) noteDamage(found map[ID][]extent) (int, error) {
 	count := 0
-	err := e.updateEach(ids, func(c *change, id ID, l *layout) {
-		if l.marks&markDamaged == 0 {
+	err := e.updateEach(slices.Collect(maps.Keys(found)), func(c *change, id ID, l *layout) {
+		if l.marks&markDamaged == 0 && slices.Equal(l.extents, found[id]) {
 			l.marks |= markDamaged
 			c.set(versionKey(id), l.appendTo(nil))
 			count++

@@ -180,6 +180,28 @@ func TestDamageIsReportedAndCanBeReplaced(t *testing.T) {
 	r.check()
 }
 
+func TestALateReadOfADamagedCopyDoesNotCondemnItsReplacement(t *testing.T) {
+	var meanwhile atomic.Pointer[func()]
+	r := newRig(t, injecting(vfs.NewMem(), func(kind, _ string) error {
+		if kind != "read segment" {
+			return nil
+		}
+		if do := meanwhile.Swap(nil); do != nil {
+			(*do)()
+		}
+		return nil
+	}), "", 0)
+	w, _ := r.prepare(ID{}, 0, 5000, Range{0, 5000})
+	must(t, r.Write(w))
+	r.flip(r.segmentPath(1), 1000)
+	replace := func() { must(t, r.Write(w)) }
+	meanwhile.Store(&replace)
+	if _, err := r.Verify(w.ID, &Pass{}); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the read of the old copy gave %v", err)
+	}
+	r.wantSound(w.ID, true)
+}
+
 func TestRepeatedWriteLooksAtTheBytes(t *testing.T) {
 	r := newRig(t, vfs.NewMem(), "", 0)
 	w, want := r.prepare(ID{}, 0, 5000, Range{0, 5000})

@@ -25,7 +25,9 @@ func (r *rig) repairDuringASideCompaction(size uint32) ID {
 	defer r.seal(aside)
 	for i, blob := range blobs {
 		if i == 1 {
-			_, err := r.noteDamage(id)
+			l, err := get(r.Engine, r.db, versionKey(id), decodeLayout)
+			must(r.t, err)
+			_, err = r.noteDamage(map[ID][]extent{id: l.extents})
 			must(r.t, err)
 			data := r.model[id]
 			must(r.t, r.Write(&Write{ID: id, Length: size, Ranges: []Range{{0, size}}, Data: data, Sums: wire.Checksums(data), Repair: true}))

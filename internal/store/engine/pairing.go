@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,10 +81,22 @@ func (e *Engine) indexFiles(dir string) ([]string, error) {
 	return names, nil
 }
 
+// isInUse reports whether a running engine has an index. A copy of its disk has the same salt, and so the same path.
+func (e *Engine) isInUse(index string) bool {
+	lock, err := e.config.FS.Lock(e.config.FS.PathJoin(index, "LOCK"))
+	if err == nil {
+		_ = lock.Close() // Nothing was written.
+	}
+	return errors.Is(err, syscall.EAGAIN)
+}
+
 // placeIndex brings the index to where the configuration wants it.
 func (e *Engine) placeIndex() (err error) {
 	if e.paired, err = e.readPairing(); err != nil || e.paired == nil && e.config.IndexHome == "" {
 		return err
+	}
+	if e.isInUse(e.indexPath()) {
+		return fmt.Errorf("a running store has the index %s: if this disk is a copy of that store's, give it another --index", e.indexPath())
 	}
 	if e.paired == nil { // Nothing vouches for an index that is in the home already.
 		if err := e.config.FS.RemoveAll(e.indexPath()); err != nil {
@@ -117,7 +130,7 @@ func (e *Engine) placeIndex() (err error) {
 func (e *Engine) moveIndex() error {
 	disk, from, to := e.config.FS, e.indexPathIn(e.paired.home), e.indexPath()
 	// The old home may be a disk that has died. An index that is at the new one is checked like any other.
-	if names, _ := e.indexFiles(from); names != nil {
+	if names, _ := e.indexFiles(from); names != nil && !e.isInUse(from) {
 		e.config.Log.Info("moving the index", "from", from, "to", to)
 		if err := copyFiles(disk, from, to+movingSuffix, names); err != nil {
 			return errors.Join(err, disk.RemoveAll(to+movingSuffix))

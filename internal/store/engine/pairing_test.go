@@ -192,3 +192,37 @@ func TestPowerCutAtEverySyncWithTheIndexElsewhere(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyOfTheDiskLeavesTheIndexOfARunningStoreAlone(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T, *Config){
+		"without a home":   func(_ *testing.T, c *Config) { c.IndexHome = "" },
+		"with another":     func(_ *testing.T, c *Config) { c.IndexHome = "other" },
+		"with the same":    func(*testing.T, *Config) {},
+		"from before that": func(t *testing.T, c *Config) { must(t, c.FS.Remove("copy/"+pairedFile)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSplitRig(t, func(r *rig) {
+				synctest.Wait()
+				config := r.config
+				config.Dir = "copy"
+				_, err := vfs.Clone(config.FS, config.FS, "data", "copy")
+				must(r.t, err)
+				prepare(t, &config)
+				twin, err := Open(r.t.Context(), config)
+				if err == nil {
+					must(r.t, twin.Close())
+				}
+				if (err != nil) != (config.IndexHome == "ssd") {
+					r.t.Errorf("the copy's start gives %v", err)
+				}
+				if files, _ := r.indexFiles(r.indexPath()); files == nil {
+					r.t.Fatal("the index is gone")
+				}
+				r.turnOver()
+				r.restartWithIndexIn("ssd")
+				r.wantRebuilds(0)
+				r.check()
+			})
+		})
+	}
+}

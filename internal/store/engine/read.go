@@ -101,7 +101,7 @@ func (e *Engine) Read(id ID, r Range) (*Piece, error) {
 		b := v.blobs[blobID]
 		run, err := e.load(b, set, nil)
 		if err != nil {
-			return nil, e.readFailed(id, err)
+			return nil, e.readFailed(id, v, err)
 		}
 		for _, x := range v.parts {
 			if x.blob != blobID {
@@ -192,7 +192,7 @@ func (e *Engine) verify(id ID, v *view, pass *Pass) (int, error) {
 		}
 		run, err := e.load(v.blobs[blobID], set, pass)
 		if err != nil {
-			return size, e.readFailed(id, err)
+			return size, e.readFailed(id, v, err)
 		}
 		if size += len(run); v.blobs[blobID].shared() {
 			pass.remember(blobID, set)
@@ -210,11 +210,11 @@ func DiskFault(err error) bool {
 
 // readFailed marks a version as damaged, unless the trouble is passing. It is
 // kept until it is replaced: its other blocks may be the last.
-func (e *Engine) readFailed(id ID, cause error) error {
+func (e *Engine) readFailed(id ID, v *view, cause error) error {
 	if !DiskFault(cause) {
 		return cause
 	}
-	if count, err := e.noteDamage(id); err != nil {
+	if count, err := e.noteDamage(map[ID][]extent{id: v.extents}); err != nil {
 		return err
 	} else if count == 0 {
 		return fmt.Errorf("%w: %w", ErrStillDamaged, cause)

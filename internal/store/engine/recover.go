@@ -199,7 +199,7 @@ func (e *Engine) markCutOff() error {
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		var lost []ID
+		lost := map[ID][]extent{}
 		for _, held := range page {
 			v, err := e.view(held.ID, Range{0, realm.ObjectSize})
 			if err != nil {
@@ -208,11 +208,11 @@ func (e *Engine) markCutOff() error {
 			v.close()
 			for _, b := range v.blobs {
 				if e.cutOff(b) {
-					lost = append(lost, held.ID)
+					lost[held.ID] = v.extents
 				}
 			}
 		}
-		if count, err := e.noteDamage(lost...); err != nil {
+		if count, err := e.noteDamage(lost); err != nil {
 			return err
 		} else if count > 0 {
 			e.config.Log.Warn("versions lay in segments that are short or gone", "count", count)

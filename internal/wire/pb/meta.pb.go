@@ -81,7 +81,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38, 0}
+	return file_meta_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -322,7 +322,7 @@ type Event_Recovered struct {
 }
 
 type Event_Held struct {
-	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
+	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released, or it was a draft and has got its name.
 }
 
 type Event_Level struct {
@@ -409,6 +409,7 @@ type Recovered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tried         []uint64               `protobuf:"varint,1,rep,packed,name=tried,proto3" json:"tried,omitempty"` // The rollbacks that the recovery has repeated, or has given up.
 	More          bool                   `protobuf:"varint,330,opt,name=more,proto3" json:"more,omitempty"`        // The next event has more of those, so the recovery is not over yet.
+	Shelved       []*RestoreTrace        `protobuf:"bytes,900,rep,name=shelved,proto3" json:"shelved,omitempty"`   // Numbers, with `cut_short` and the shelf that each has from now on, if any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *Recovered) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Recovered) GetShelved() []*RestoreTrace {
+	if x != nil {
+		return x.Shelved
+	}
+	return nil
 }
 
 // Restoring is news of a rollback or a clone.
@@ -739,15 +747,16 @@ func (x *Decision) GetOvertaken() []uint64 {
 // Part is one shard's share of a step, with what it takes for granted. While it
 // is prepared, it is also the lock on those things.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Entries       []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	Links         []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
-	Changes       *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`           // The part gets ESTALE if one of these inodes has another.
-	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"` // As in Step.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Time              int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Entries           []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Links             []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Changes           *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	Tags              []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`                                                     // The part gets ESTALE if one of these inodes has another.
+	Receiving         []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                                           // As in Step.
+	DatesPredecessors bool                   `protobuf:"varint,762,opt,name=dates_predecessors,json=datesPredecessors,proto3" json:"dates_predecessors,omitempty"` // As in Step.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -820,6 +829,13 @@ func (x *Part) GetReceiving() []*Reservation {
 		return x.Receiving
 	}
 	return nil
+}
+
+func (x *Part) GetDatesPredecessors() bool {
+	if x != nil {
+		return x.DatesPredecessors
+	}
+	return false
 }
 
 type Prepared struct {
@@ -1310,6 +1326,7 @@ type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Vacated       []uint64               `protobuf:"varint,900,rep,packed,name=vacated,proto3" json:"vacated,omitempty"` // Only in a shard's Reach: directories that those shards may just have left.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1371,13 @@ func (x *Milestone) GetPosition() uint64 {
 func (x *Milestone) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Milestone) GetVacated() []uint64 {
+	if x != nil {
+		return x.Vacated
 	}
 	return nil
 }
@@ -2229,32 +2253,33 @@ func (x *ShardSighting) GetPoint() *LogPoint {
 }
 
 type TimelineTotals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Forgotten     uint64                 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	Snapshots     uint64                 `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Spread        uint64                 `protobuf:"varint,4,opt,name=spread,proto3" json:"spread,omitempty"`         // Directories that were dealt out to shards in turn.
-	Reshuffled    uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
-	Schedules     uint64                 `protobuf:"varint,50,opt,name=schedules,proto3" json:"schedules,omitempty"`  // The last id given out.
-	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
-	Deeds         uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
-	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
-	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
-	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Forced        uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
-	Reign         uint64                 `protobuf:"fixed64,146,opt,name=reign,proto3" json:"reign,omitempty"`  // These three are as in LogPoint.
-	Index         uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
-	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
-	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
-	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session. Nothing reads it, but all replicas must store the same.
-	Receipts      uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
-	ReceiptsFrom  uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
-	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
-	CountedDir    uint64                 `protobuf:"varint,111,opt,name=counted_dir,json=countedDir,proto3" json:"counted_dir,omitempty"`       // How far the heights of a tree of level.Disk5 have been worked out.
-	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`                                // Unset until the first backup.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LostMovesUntil uint64                 `protobuf:"varint,900,opt,name=lost_moves_until,json=lostMovesUntil,proto3" json:"lost_moves_until,omitempty"` // Before this era, directories may have made moves of which there is no record.
+	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Forgotten      uint64                 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Snapshots      uint64                 `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Spread         uint64                 `protobuf:"varint,4,opt,name=spread,proto3" json:"spread,omitempty"`         // Directories that were dealt out to shards in turn.
+	Reshuffled     uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
+	Schedules      uint64                 `protobuf:"varint,50,opt,name=schedules,proto3" json:"schedules,omitempty"`  // The last id given out.
+	Restores       uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
+	Deeds          uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
+	Frozen         uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
+	Quotas         uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Recovery       *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
+	Reign          uint64                 `protobuf:"fixed64,146,opt,name=reign,proto3" json:"reign,omitempty"`  // These three are as in LogPoint.
+	Index          uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
+	Digest         uint64                 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
+	Witnessed      uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
+	LastSnapshot   uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
+	Unused         bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session. Nothing reads it, but all replicas must store the same.
+	Receipts       uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
+	ReceiptsFrom   uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
+	Level          int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
+	CountedDir     uint64                 `protobuf:"varint,111,opt,name=counted_dir,json=countedDir,proto3" json:"counted_dir,omitempty"`       // How far the heights of a tree of level.Disk5 have been worked out.
+	Backups        *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`                                // Unset until the first backup.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TimelineTotals) Reset() {
@@ -2285,6 +2310,13 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TimelineTotals) GetLostMovesUntil() uint64 {
+	if x != nil {
+		return x.LostMovesUntil
+	}
+	return 0
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -3577,6 +3609,11 @@ type Vacancy struct {
 	Removals      uint32                 `protobuf:"varint,4,opt,name=removals,proto3" json:"removals,omitempty"` // For the next file. It takes in this one's rewrites.
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
 	WrittenIndex  uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	PreviousMtime int64                  `protobuf:"varint,765,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // For the next file.
+	// A shard's own files leave none of these.
+	Time          int64    `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
+	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`             // For the next directory.
+	OwnRemovals   uint32   `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3653,6 +3690,95 @@ func (x *Vacancy) GetWrittenIndex() uint64 {
 	return 0
 }
 
+func (x *Vacancy) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *Vacancy) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Vacancy) GetForerunners() []uint64 {
+	if x != nil {
+		return x.Forerunners
+	}
+	return nil
+}
+
+func (x *Vacancy) GetOwnRemovals() uint32 {
+	if x != nil {
+		return x.OwnRemovals
+	}
+	return 0
+}
+
+// Vacancy tells what a free name in a directory was left with. Without a name, it tells what an inode would leave.
+type VacancyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VacancyRequest) Reset() {
+	*x = VacancyRequest{}
+	mi := &file_meta_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VacancyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VacancyRequest) ProtoMessage() {}
+
+func (x *VacancyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VacancyRequest.ProtoReflect.Descriptor instead.
+func (*VacancyRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *VacancyRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *VacancyRequest) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *VacancyRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*ShardSession_Lane   `protobuf:"bytes,470,rep,name=lanes,proto3" json:"lanes,omitempty"` // Up to the highest that it has used here.
@@ -3666,7 +3792,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3804,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3817,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -3739,7 +3865,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3877,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3890,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3799,7 +3925,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3937,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3950,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -4033,7 +4159,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4171,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4184,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -4125,7 +4251,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4263,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4276,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -4212,7 +4338,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4350,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4363,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -4307,7 +4433,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4445,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4458,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -4382,7 +4508,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4520,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4533,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -4521,7 +4647,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4659,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4672,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -4580,7 +4706,7 @@ func (x *SurveyRequest) GetSnapshot() uint64 {
 type SurveyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // Without `was`.
-	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names and parents only.
+	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names, parents and tags only.
 	Tree          []*Decision_Move       `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Resume        []byte                 `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
@@ -4590,7 +4716,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4728,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4741,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -4665,7 +4791,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4803,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4816,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -4723,7 +4849,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +4861,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4874,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -4769,7 +4895,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4907,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4920,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -4825,7 +4951,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4963,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +4976,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -4899,7 +5025,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4911,7 +5037,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5084,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5096,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,15 +5129,16 @@ func (x *Decision_Reach) GetShard() uint32 {
 type Part_EntryEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	Was           uint64                 `protobuf:"varint,2,opt,name=was,proto3" json:"was,omitempty"`    // The inode that the name has now, or 0.
-	Entry         *Entry                 `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"` // Removed if its type is 0. With ino 0, the inode being made.
+	Was           uint64                 `protobuf:"varint,2,opt,name=was,proto3" json:"was,omitempty"`        // The inode that the name has now, or 0.
+	Entry         *Entry                 `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`     // Removed if its type is 0. With ino 0, the inode being made.
+	Leaves        *Vacancy               `protobuf:"bytes,762,opt,name=leaves,proto3" json:"leaves,omitempty"` // From level 3 on, if `was` goes and is no file of this shard. See the shard's successors.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5150,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,19 +5187,30 @@ func (x *Part_EntryEdit) GetEntry() *Entry {
 	return nil
 }
 
+func (x *Part_EntryEdit) GetLeaves() *Vacancy {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
 type Part_LinkEdit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // The directory that loses a link to it, or 0.
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
-	Name          []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ino   uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // The directory that loses a link to it, or 0.
+	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
+	Name  []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
+	// From level 3 on, if its shard cannot know what has had the new name: the counts of the file that has it, or else what the last occupant left.
+	Replaced      *Inode   `protobuf:"bytes,762,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Follows       *Vacancy `protobuf:"bytes,763,opt,name=follows,proto3" json:"follows,omitempty"`
+	GetsFinalName bool     `protobuf:"varint,764,opt,name=gets_final_name,json=getsFinalName,proto3" json:"gets_final_name,omitempty"` // From level 3 on. The forerunners under its former name then say nothing of it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5222,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,6 +5266,27 @@ func (x *Part_LinkEdit) GetName() []byte {
 	return nil
 }
 
+func (x *Part_LinkEdit) GetReplaced() *Inode {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Part_LinkEdit) GetFollows() *Vacancy {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+func (x *Part_LinkEdit) GetGetsFinalName() bool {
+	if x != nil {
+		return x.GetsFinalName
+	}
+	return false
+}
+
 type Part_Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -5138,7 +5297,7 @@ type Part_Tag struct {
 
 func (x *Part_Tag) Reset() {
 	*x = Part_Tag{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5150,7 +5309,7 @@ func (x *Part_Tag) String() string {
 func (*Part_Tag) ProtoMessage() {}
 
 func (x *Part_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5349,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5202,7 +5361,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5243,7 +5402,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5414,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5461,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5473,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5356,7 +5515,7 @@ type TimelineCommand_Leaving struct {
 
 func (x *TimelineCommand_Leaving) Reset() {
 	*x = TimelineCommand_Leaving{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5368,7 +5527,7 @@ func (x *TimelineCommand_Leaving) String() string {
 func (*TimelineCommand_Leaving) ProtoMessage() {}
 
 func (x *TimelineCommand_Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5414,7 +5573,7 @@ type TimelineCommand_Alerted struct {
 
 func (x *TimelineCommand_Alerted) Reset() {
 	*x = TimelineCommand_Alerted{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5585,7 @@ func (x *TimelineCommand_Alerted) String() string {
 func (*TimelineCommand_Alerted) ProtoMessage() {}
 
 func (x *TimelineCommand_Alerted) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5620,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5632,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5673,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5685,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5567,7 +5726,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5738,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5785,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5797,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +5886,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +5898,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5778,7 +5937,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +5949,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +5981,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +5993,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5867,7 +6026,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +6038,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5921,7 +6080,7 @@ type ShardCommand_ListTerms struct {
 
 func (x *ShardCommand_ListTerms) Reset() {
 	*x = ShardCommand_ListTerms{}
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6092,7 @@ func (x *ShardCommand_ListTerms) String() string {
 func (*ShardCommand_ListTerms) ProtoMessage() {}
 
 func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6139,7 @@ type ShardCommand_Reported struct {
 
 func (x *ShardCommand_Reported) Reset() {
 	*x = ShardCommand_Reported{}
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5992,7 +6151,7 @@ func (x *ShardCommand_Reported) String() string {
 func (*ShardCommand_Reported) ProtoMessage() {}
 
 func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,7 +6186,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6039,7 +6198,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[64]
+	mi := &file_meta_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6093,7 +6252,7 @@ type ShardCommand_Reported_Part struct {
 
 func (x *ShardCommand_Reported_Part) Reset() {
 	*x = ShardCommand_Reported_Part{}
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6105,7 +6264,7 @@ func (x *ShardCommand_Reported_Part) String() string {
 func (*ShardCommand_Reported_Part) ProtoMessage() {}
 
 func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[65]
+	mi := &file_meta_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6145,7 +6304,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6157,7 +6316,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[66]
+	mi := &file_meta_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6170,7 +6329,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30, 0}
+	return file_meta_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -6190,19 +6349,20 @@ func (x *ShardSession_Lane) GetMilestone() *Milestone {
 type RecoveryStep_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`            // Later rollbacks and clones are numbered above this.
-	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                       // The whole of the newest that any group has.
-	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
-	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of, and those found now.
-	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                // The highest that any shard has.
-	Postponed     []uint64               `protobuf:"varint,190,rep,packed,name=postponed,proto3" json:"postponed,omitempty"` // The rollbacks and clones that begin again as the recovery ends.
+	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`                      // Later rollbacks and clones are numbered above this.
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                                 // The whole of the newest that any group has.
+	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`                 // The rollbacks and clones that go on.
+	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"`           // As in ShardStanding: all that any shard knows of, and those found now.
+	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                          // The highest that any shard has.
+	Postponed     []uint64               `protobuf:"varint,190,rep,packed,name=postponed,proto3" json:"postponed,omitempty"`           // The rollbacks and clones that begin again as the recovery ends.
+	LostMoves     bool                   `protobuf:"varint,900,opt,name=lost_moves,json=lostMoves,proto3" json:"lost_moves,omitempty"` // Some shard may have applied events that the timeline lacks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6214,7 +6374,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[67]
+	mi := &file_meta_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6227,7 +6387,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -6279,6 +6439,13 @@ func (x *RecoveryStep_Begin) GetPostponed() []uint64 {
 	return nil
 }
 
+func (x *RecoveryStep_Begin) GetLostMoves() bool {
+	if x != nil {
+		return x.LostMoves
+	}
+	return false
+}
+
 // Stopped lists some of the rollbacks and clones that do not go on, and may be half done. It comes before Begin.
 type RecoveryStep_Stopped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6289,7 +6456,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6301,7 +6468,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[68]
+	mi := &file_meta_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6314,7 +6481,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 1}
+	return file_meta_proto_rawDescGZIP(), []int{33, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -6327,6 +6494,7 @@ func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
 // SetAside renames the target of a rollback or a clone that stays half done.
 type RecoveryStep_SetAside struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shelve        bool                   `protobuf:"varint,900,opt,name=shelve,proto3" json:"shelve,omitempty"` // The shards keep the restore's trace.
 	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
 	From          *Place                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            []byte                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
@@ -6337,7 +6505,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[69]
+	mi := &file_meta_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6517,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[69]
+	mi := &file_meta_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6530,14 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 2}
+	return file_meta_proto_rawDescGZIP(), []int{33, 2}
+}
+
+func (x *RecoveryStep_SetAside) GetShelve() bool {
+	if x != nil {
+		return x.Shelve
+	}
+	return false
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -6420,10 +6595,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Opened\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\x06R\n" +
-	"credential\"6\n" +
+	"credential\"h\n" +
 	"\tRecovered\x12\x14\n" +
 	"\x05tried\x18\x01 \x03(\x04R\x05tried\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xc7\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\x120\n" +
+	"\ashelved\x18\x84\a \x03(\v2\x15.realmfs.RestoreTraceR\ashelved\"\xc7\x01\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x124\n" +
@@ -6453,23 +6629,28 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xdb\x03\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xbb\x05\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
 	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
 	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1aU\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12.\n" +
+	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessors\x1a\x80\x01\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x1aT\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12)\n" +
+	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\xd7\x01\n" +
 	"\bLinkEdit\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04name\x18( \x01(\fR\x04name\x1a)\n" +
+	"\x04name\x18( \x01(\fR\x04name\x12+\n" +
+	"\breplaced\x18\xfa\x05 \x01(\v2\x0e.realmfs.InodeR\breplaced\x12+\n" +
+	"\afollows\x18\xfb\x05 \x01(\v2\x10.realmfs.VacancyR\afollows\x12'\n" +
+	"\x0fgets_final_name\x18\xfc\x05 \x01(\bR\rgetsFinalName\x1a)\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +
@@ -6520,10 +6701,11 @@ const file_meta_proto_rawDesc = "" +
 	"\adecided\x18\x02 \x03(\v2\x10.realmfs.AttemptR\adecided\x12\x1f\n" +
 	"\n" +
 	"credential\x18\x9a\x03 \x01(\x06R\n" +
-	"credential\"?\n" +
+	"credential\"Z\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"7\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x19\n" +
+	"\avacated\x18\x84\a \x03(\x04R\avacated\"7\n" +
 	"\fAlertRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"(\n" +
 	"\x10ImpendingRequest\x12\x14\n" +
@@ -6586,8 +6768,9 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xb5\x05\n" +
-	"\x0eTimelineTotals\x12\x1a\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xe0\x05\n" +
+	"\x0eTimelineTotals\x12)\n" +
+	"\x10lost_moves_until\x18\x84\a \x01(\x04R\x0elostMovesUntil\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
 	"\tsnapshots\x18\x03 \x01(\x04R\tsnapshots\x12\x16\n" +
@@ -6757,14 +6940,22 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\x9e\x01\n" +
+	"\a_intact\"\xa2\x02\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bremovals\x18\x04 \x01(\rR\bremovals\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12#\n" +
-	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\"\xa9\x02\n" +
+	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\x12&\n" +
+	"\x0eprevious_mtime\x18\xfd\x05 \x01(\x03R\rpreviousMtime\x12\x13\n" +
+	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x12!\n" +
+	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12\"\n" +
+	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovals\"_\n" +
+	"\x0eVacancyRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"\xa9\x02\n" +
 	"\fShardSession\x121\n" +
 	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
@@ -6777,7 +6968,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xbf\a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xf8\a\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -6791,7 +6982,7 @@ const file_meta_proto_rawDesc = "" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
 	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x12\"\n" +
 	"\fkeep_backups\x18\xe0\x03 \x01(\bR\vkeepBackups\x12\"\n" +
-	"\fforget_taken\x18\xc8\x06 \x01(\bR\vforgetTaken\x1a\xd1\x01\n" +
+	"\fforget_taken\x18\xc8\x06 \x01(\bR\vforgetTaken\x1a\xf1\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
@@ -6799,10 +6990,13 @@ const file_meta_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x03(\x04R\aresumed\x12\x1d\n" +
 	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1d\n" +
-	"\tpostponed\x18\xbe\x01 \x03(\x04R\tpostponedJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
+	"\tpostponed\x18\xbe\x01 \x03(\x04R\tpostponed\x12\x1e\n" +
+	"\n" +
+	"lost_moves\x18\x84\a \x01(\bR\tlostMovesJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
 	"\aStopped\x12-\n" +
-	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x82\x01\n" +
-	"\bSetAside\x12\x18\n" +
+	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x9b\x01\n" +
+	"\bSetAside\x12\x17\n" +
+	"\x06shelve\x18\x84\a \x01(\bR\x06shelve\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\"\n" +
 	"\x04from\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12(\n" +
@@ -6906,7 +7100,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6939,245 +7133,251 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand)(nil),                   // 28: realmfs.ShardCommand
 	(*ShardTotals)(nil),                    // 29: realmfs.ShardTotals
 	(*Vacancy)(nil),                        // 30: realmfs.Vacancy
-	(*ShardSession)(nil),                   // 31: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 32: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 33: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 34: realmfs.EraStart
-	(*Mend)(nil),                           // 35: realmfs.Mend
-	(*ShardMend)(nil),                      // 36: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 37: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 38: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 39: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 40: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 41: realmfs.TreeLink
-	(*Locks)(nil),                          // 42: realmfs.Locks
-	(*Remains)(nil),                        // 43: realmfs.Remains
-	(*Relayed)(nil),                        // 44: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 45: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 46: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 47: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 48: realmfs.Part.LinkEdit
-	(*Part_Tag)(nil),                       // 49: realmfs.Part.Tag
-	(*Seed_Mark)(nil),                      // 50: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 51: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 52: realmfs.TimelineCommand.Replan
-	(*TimelineCommand_Leaving)(nil),        // 53: realmfs.TimelineCommand.Leaving
-	(*TimelineCommand_Alerted)(nil),        // 54: realmfs.TimelineCommand.Alerted
-	(*TimelineDir_Branches)(nil),           // 55: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 56: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 57: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 58: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 59: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 60: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 61: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 62: realmfs.ShardCommand.Void
-	(*ShardCommand_ListTerms)(nil),         // 63: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Reported)(nil),          // 64: realmfs.ShardCommand.Reported
-	(*ShardCommand_Delivered_Stretch)(nil), // 65: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardCommand_Reported_Part)(nil),     // 66: realmfs.ShardCommand.Reported.Part
-	(*ShardSession_Lane)(nil),              // 67: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 68: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 69: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 70: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 71: realmfs.Snapshot
-	(*MapChange)(nil),                      // 72: realmfs.MapChange
-	(*Quota)(nil),                          // 73: realmfs.Quota
-	(*Backups)(nil),                        // 74: realmfs.Backups
-	(*Restore)(nil),                        // 75: realmfs.Restore
+	(*VacancyRequest)(nil),                 // 31: realmfs.VacancyRequest
+	(*ShardSession)(nil),                   // 32: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 33: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 34: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 35: realmfs.EraStart
+	(*Mend)(nil),                           // 36: realmfs.Mend
+	(*ShardMend)(nil),                      // 37: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 38: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 39: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 40: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 41: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 42: realmfs.TreeLink
+	(*Locks)(nil),                          // 43: realmfs.Locks
+	(*Remains)(nil),                        // 44: realmfs.Remains
+	(*Relayed)(nil),                        // 45: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 46: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 47: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 48: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 49: realmfs.Part.LinkEdit
+	(*Part_Tag)(nil),                       // 50: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 51: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 52: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 53: realmfs.TimelineCommand.Replan
+	(*TimelineCommand_Leaving)(nil),        // 54: realmfs.TimelineCommand.Leaving
+	(*TimelineCommand_Alerted)(nil),        // 55: realmfs.TimelineCommand.Alerted
+	(*TimelineDir_Branches)(nil),           // 56: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 57: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 58: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 59: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 60: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 61: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 62: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 63: realmfs.ShardCommand.Void
+	(*ShardCommand_ListTerms)(nil),         // 64: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Reported)(nil),          // 65: realmfs.ShardCommand.Reported
+	(*ShardCommand_Delivered_Stretch)(nil), // 66: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardCommand_Reported_Part)(nil),     // 67: realmfs.ShardCommand.Reported.Part
+	(*ShardSession_Lane)(nil),              // 68: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 69: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 70: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 71: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 72: realmfs.Snapshot
+	(*MapChange)(nil),                      // 73: realmfs.MapChange
+	(*Quota)(nil),                          // 74: realmfs.Quota
+	(*Backups)(nil),                        // 75: realmfs.Backups
 	(*RestoreTrace)(nil),                   // 76: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 77: realmfs.EditCounts
-	(*Inode)(nil),                          // 78: realmfs.Inode
-	(*Changes)(nil),                        // 79: realmfs.Changes
-	(*Reservation)(nil),                    // 80: realmfs.Reservation
-	(*Header)(nil),                         // 81: realmfs.Header
-	(*LogPoint)(nil),                       // 82: realmfs.LogPoint
-	(*Holder)(nil),                         // 83: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 84: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 85: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 86: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 87: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 88: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 89: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 90: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 91: realmfs.KeepRequest
-	(*Chore)(nil),                          // 92: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 93: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 94: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 95: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 96: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 97: realmfs.Recovery
-	(*Session)(nil),                        // 98: realmfs.Session
-	(*Place)(nil),                          // 99: realmfs.Place
-	(*Schedule)(nil),                       // 100: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 101: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 102: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 103: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 104: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 105: realmfs.StripeCommand
-	(*Mark)(nil),                           // 106: realmfs.Mark
-	(*Outcome)(nil),                        // 107: realmfs.Outcome
-	(*Empty)(nil),                          // 108: realmfs.Empty
-	(*TreeEdit)(nil),                       // 109: realmfs.TreeEdit
-	(*Lock)(nil),                           // 110: realmfs.Lock
-	(*Entry)(nil),                          // 111: realmfs.Entry
+	(*Restore)(nil),                        // 77: realmfs.Restore
+	(*EditCounts)(nil),                     // 78: realmfs.EditCounts
+	(*Inode)(nil),                          // 79: realmfs.Inode
+	(*Changes)(nil),                        // 80: realmfs.Changes
+	(*Reservation)(nil),                    // 81: realmfs.Reservation
+	(*Header)(nil),                         // 82: realmfs.Header
+	(*LogPoint)(nil),                       // 83: realmfs.LogPoint
+	(*Holder)(nil),                         // 84: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 85: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 86: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 87: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 88: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 89: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 90: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 91: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 92: realmfs.KeepRequest
+	(*Chore)(nil),                          // 93: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 94: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 95: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 96: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 97: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 98: realmfs.Recovery
+	(*Session)(nil),                        // 99: realmfs.Session
+	(*Place)(nil),                          // 100: realmfs.Place
+	(*Schedule)(nil),                       // 101: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 102: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 103: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 104: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 105: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 106: realmfs.StripeCommand
+	(*Mark)(nil),                           // 107: realmfs.Mark
+	(*Outcome)(nil),                        // 108: realmfs.Outcome
+	(*Empty)(nil),                          // 109: realmfs.Empty
+	(*TreeEdit)(nil),                       // 110: realmfs.TreeEdit
+	(*Lock)(nil),                           // 111: realmfs.Lock
+	(*Entry)(nil),                          // 112: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	71,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	72,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	72,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	73,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	73,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	36,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	74,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	37,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	71,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	74,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	75,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	45,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	76,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	77,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
-	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	45,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	78,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
-	46,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	47,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	48,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	79,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
-	49,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	80,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
-	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	81,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	50,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	82,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	82,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
-	34,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	82,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	50,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	50,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	45,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	71,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	51,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	72,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	73,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	81,  // 41: realmfs.AlertRequest.header:type_name -> realmfs.Header
-	81,  // 42: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	83,  // 43: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	54,  // 44: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
-	84,  // 45: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	85,  // 46: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	86,  // 47: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	87,  // 48: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 49: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	88,  // 50: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	52,  // 51: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	89,  // 52: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	90,  // 53: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	91,  // 54: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	21,  // 55: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	92,  // 56: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	93,  // 57: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	94,  // 58: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	33,  // 59: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	95,  // 60: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	96,  // 61: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	53,  // 62: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
-	20,  // 63: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	82,  // 64: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	97,  // 65: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	74,  // 66: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	98,  // 67: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 68: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	20,  // 69: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	55,  // 70: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	56,  // 71: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	76,  // 72: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	71,  // 73: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 74: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	71,  // 75: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	99,  // 76: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	99,  // 77: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 78: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	71,  // 79: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	71,  // 80: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 81: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	100, // 82: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	71,  // 83: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	83,  // 84: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 85: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	101, // 86: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 87: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	58,  // 88: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	60,  // 89: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	61,  // 90: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	102, // 91: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	82,  // 92: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	103, // 93: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	62,  // 94: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	104, // 95: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	104, // 96: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	105, // 97: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	63,  // 98: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	64,  // 99: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	106, // 100: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	50,  // 101: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	67,  // 102: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 103: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	107, // 104: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	70,  // 105: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	69,  // 106: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	68,  // 107: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	35,  // 108: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	108, // 109: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	75,  // 110: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	82,  // 111: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	82,  // 112: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	72,  // 113: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	73,  // 114: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	74,  // 115: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	109, // 116: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	71,  // 117: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	71,  // 118: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	36,  // 119: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	45,  // 120: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 121: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	71,  // 122: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	78,  // 123: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	81,  // 124: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	72,  // 125: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	76,  // 126: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	71,  // 127: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	81,  // 128: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 129: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	47,  // 130: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	78,  // 131: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	45,  // 132: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	71,  // 133: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	110, // 134: realmfs.Locks.locks:type_name -> realmfs.Lock
-	78,  // 135: realmfs.Remains.inode:type_name -> realmfs.Inode
-	83,  // 136: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	111, // 137: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 138: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	72,  // 139: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	57,  // 140: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	80,  // 141: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	59,  // 142: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	65,  // 143: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	66,  // 144: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	73,  // 145: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 146: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	72,  // 147: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	76,  // 148: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	99,  // 149: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	36,  // 150: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	151, // [151:151] is the sub-list for method output_type
-	151, // [151:151] is the sub-list for method input_type
-	151, // [151:151] is the sub-list for extension type_name
-	151, // [151:151] is the sub-list for extension extendee
-	0,   // [0:151] is the sub-list for field type_name
+	72,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	75,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	76,  // 10: realmfs.Recovered.shelved:type_name -> realmfs.RestoreTrace
+	77,  // 11: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	46,  // 12: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	76,  // 13: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	78,  // 14: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	5,   // 15: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	46,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	79,  // 17: realmfs.Decision.made:type_name -> realmfs.Inode
+	47,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	48,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	49,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	80,  // 21: realmfs.Part.changes:type_name -> realmfs.Changes
+	50,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	81,  // 23: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	5,   // 24: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 25: realmfs.Prepared.part:type_name -> realmfs.Part
+	82,  // 26: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 27: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	51,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	83,  // 29: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	83,  // 30: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 31: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 32: realmfs.Events.seed:type_name -> realmfs.Seed
+	35,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
+	83,  // 34: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	51,  // 35: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	51,  // 36: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	46,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	72,  // 38: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	52,  // 39: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	73,  // 40: realmfs.Seed.map:type_name -> realmfs.MapChange
+	74,  // 41: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	82,  // 42: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	82,  // 43: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	84,  // 44: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	55,  // 45: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	85,  // 46: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	86,  // 47: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	87,  // 48: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	88,  // 49: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 50: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	89,  // 51: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	53,  // 52: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	90,  // 53: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	91,  // 54: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	92,  // 55: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	21,  // 56: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	93,  // 57: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	94,  // 58: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	95,  // 59: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	34,  // 60: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	96,  // 61: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	97,  // 62: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	54,  // 63: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	20,  // 64: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	83,  // 65: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	98,  // 66: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	75,  // 67: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	99,  // 68: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 69: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	20,  // 70: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	56,  // 71: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	57,  // 72: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	76,  // 73: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	72,  // 74: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 75: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	72,  // 76: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	100, // 77: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	100, // 78: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 79: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	72,  // 80: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	72,  // 81: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 82: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	101, // 83: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	72,  // 84: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	84,  // 85: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 86: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	102, // 87: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 88: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	59,  // 89: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	61,  // 90: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	62,  // 91: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	103, // 92: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	83,  // 93: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	104, // 94: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	63,  // 95: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	105, // 96: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	105, // 97: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	106, // 98: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	64,  // 99: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	65,  // 100: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	107, // 101: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	51,  // 102: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	82,  // 103: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 104: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 105: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	108, // 106: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 107: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 108: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 109: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	36,  // 110: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	109, // 111: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	77,  // 112: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	83,  // 113: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	83,  // 114: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 115: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 116: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 117: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	110, // 118: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 119: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 120: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	37,  // 121: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	46,  // 122: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 123: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 124: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 125: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	82,  // 126: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 127: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 128: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 129: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	82,  // 130: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 131: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	48,  // 132: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 133: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	46,  // 134: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 135: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	111, // 136: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 137: realmfs.Remains.inode:type_name -> realmfs.Inode
+	84,  // 138: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	112, // 139: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	30,  // 140: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 141: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	30,  // 142: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	5,   // 143: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 144: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 145: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	81,  // 146: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 147: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 148: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 149: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 150: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 151: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 152: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 153: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	100, // 154: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	37,  // 155: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	156, // [156:156] is the sub-list for method output_type
+	156, // [156:156] is the sub-list for method input_type
+	156, // [156:156] is the sub-list for extension type_name
+	156, // [156:156] is the sub-list for extension extendee
+	0,   // [0:156] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -7265,7 +7465,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Count)(nil),
 	}
 	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[32].OneofWrappers = []any{
+	file_meta_proto_msgTypes[33].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -7278,14 +7478,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

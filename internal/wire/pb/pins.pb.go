@@ -82,6 +82,7 @@ type PinChoice struct {
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`    // Any with a higher sequence has,
 	Unchanged     uint64                 `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"`  // and so has the one with this sequence, unless it is 0.
 	Except        []uint64               `protobuf:"varint,4,rep,packed,name=except,proto3" json:"except,omitempty"` // As in the request.
+	Draft         bool                   `protobuf:"varint,762,opt,name=draft,proto3" json:"draft,omitempty"`        // Only a new draft will do. From level 3 on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +143,13 @@ func (x *PinChoice) GetExcept() []uint64 {
 		return x.Except
 	}
 	return nil
+}
+
+func (x *PinChoice) GetDraft() bool {
+	if x != nil {
+		return x.Draft
+	}
+	return false
 }
 
 // HoldPinsRequest lists all that a session holds, so it can be repeated, and needs no earlier one to have arrived.
@@ -602,12 +610,13 @@ const file_pins_proto_rawDesc = "" +
 	"pins.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\":\n" +
 	"\x0eFindPinRequest\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\x04R\x06except\"o\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\"\x86\x01\n" +
 	"\tPinChoice\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tunchanged\x18\x03 \x01(\x04R\tunchanged\x12\x16\n" +
-	"\x06except\x18\x04 \x03(\x04R\x06except\"\xa9\x01\n" +
+	"\x06except\x18\x04 \x03(\x04R\x06except\x12\x15\n" +
+	"\x05draft\x18\xfa\x05 \x01(\bR\x05draft\"\xa9\x01\n" +
 	"\x0fHoldPinsRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12&\n" +

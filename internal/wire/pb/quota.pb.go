@@ -324,8 +324,9 @@ type UsageReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // 0 if there is nothing to tell.
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Used          []*Quota               `protobuf:"bytes,3,rep,name=used,proto3" json:"used,omitempty"`                 // Without limits.
-	Claimed       []int64                `protobuf:"varint,630,rep,packed,name=claimed,proto3" json:"claimed,omitempty"` // For each of claims_in.
+	Used          []*Quota               `protobuf:"bytes,3,rep,name=used,proto3" json:"used,omitempty"`                                               // Without limits.
+	Claimed       []int64                `protobuf:"varint,630,rep,packed,name=claimed,proto3" json:"claimed,omitempty"`                               // For each of claims_in.
+	ClaimedBytes  []int64                `protobuf:"varint,900,rep,packed,name=claimed_bytes,json=claimedBytes,proto3" json:"claimed_bytes,omitempty"` // Likewise.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *UsageReply) GetClaimed() []int64 {
 	return nil
 }
 
+func (x *UsageReply) GetClaimedBytes() []int64 {
+	if x != nil {
+		return x.ClaimedBytes
+	}
+	return nil
+}
+
 var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
@@ -414,13 +422,14 @@ const file_quota_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05fresh\x18\x04 \x01(\bR\x05fresh\x12\x1c\n" +
 	"\tclaims_in\x18\xf6\x04 \x03(\x04R\bclaimsIn\x12\x0f\n" +
-	"\x02of\x18\xf7\x04 \x01(\rR\x02of\"y\n" +
+	"\x02of\x18\xf7\x04 \x01(\rR\x02of\"\x9f\x01\n" +
 	"\n" +
 	"UsageReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
 	"\x04used\x18\x03 \x03(\v2\x0e.realmfs.QuotaR\x04used\x12\x19\n" +
-	"\aclaimed\x18\xf6\x04 \x03(\x03R\aclaimedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\aclaimed\x18\xf6\x04 \x03(\x03R\aclaimed\x12$\n" +
+	"\rclaimed_bytes\x18\x84\a \x03(\x03R\fclaimedBytesB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_quota_proto_rawDescOnce sync.Once

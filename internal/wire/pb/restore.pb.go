@@ -355,7 +355,8 @@ type Restore struct {
 	Asker      uint64   `protobuf:"fixed64,350,opt,name=asker,proto3" json:"asker,omitempty"`         // As in RestoreRequest.
 	Deed       uint64   `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"`             // Its number in the record.
 	// While it switches: how many levels of directories it may put below the target's directory.
-	Levels uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
+	Levels           uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
+	ListsForerunners bool   `protobuf:"varint,762,opt,name=lists_forerunners,json=listsForerunners,proto3" json:"lists_forerunners,omitempty"` // From level 3 on: a removed directory that a rollback brings back is its copy's forerunner.
 	// An aborted restore has no source, target or ticket any more, and so holds up
 	// nothing. It stays until its copies have been discarded.
 	Aborted       bool    `protobuf:"varint,121,opt,name=aborted,proto3" json:"aborted,omitempty"`
@@ -528,6 +529,13 @@ func (x *Restore) GetLevels() uint32 {
 	return 0
 }
 
+func (x *Restore) GetListsForerunners() bool {
+	if x != nil {
+		return x.ListsForerunners
+	}
+	return false
+}
+
 func (x *Restore) GetAborted() bool {
 	if x != nil {
 		return x.Aborted
@@ -556,9 +564,10 @@ type Repeat struct {
 	Id    []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`        // and its id.
 	Parts []*Repeat_Part         `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// These shards may have gone on without the rollback. What they changed between the two times was saved after it.
-	Strayed       []uint32 `protobuf:"varint,4,rep,packed,name=strayed,proto3" json:"strayed,omitempty"`
-	StrayedSince  int64    `protobuf:"varint,5,opt,name=strayed_since,json=strayedSince,proto3" json:"strayed_since,omitempty"`
-	StrayedUntil  int64    `protobuf:"varint,6,opt,name=strayed_until,json=strayedUntil,proto3" json:"strayed_until,omitempty"`
+	Strayed       []uint32       `protobuf:"varint,4,rep,packed,name=strayed,proto3" json:"strayed,omitempty"`
+	StrayedSince  int64          `protobuf:"varint,5,opt,name=strayed_since,json=strayedSince,proto3" json:"strayed_since,omitempty"`
+	StrayedUntil  int64          `protobuf:"varint,6,opt,name=strayed_until,json=strayedUntil,proto3" json:"strayed_until,omitempty"`
+	EarlierParts  []*Repeat_Part `protobuf:"bytes,840,rep,name=earlier_parts,json=earlierParts,proto3" json:"earlier_parts,omitempty"` // What the shards in `parts` had of the tries before those.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +642,13 @@ func (x *Repeat) GetStrayedUntil() int64 {
 		return x.StrayedUntil
 	}
 	return 0
+}
+
+func (x *Repeat) GetEarlierParts() []*Repeat_Part {
+	if x != nil {
+		return x.EarlierParts
+	}
+	return nil
 }
 
 // The answer comes within wire.LongPoll. While it is `pending`, the client asks
@@ -2060,7 +2076,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xe2\x05\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\x90\x06\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -2082,21 +2098,23 @@ const file_restore_proto_rawDesc = "" +
 	"\x06shards\x18\xcb\x02 \x03(\rR\x06shards\x12\x15\n" +
 	"\x05asker\x18\xde\x02 \x01(\x06R\x05asker\x12\x12\n" +
 	"\x04deed\x18\r \x01(\x04R\x04deed\x12\x16\n" +
-	"\x06levels\x18x \x01(\rR\x06levels\x12\x18\n" +
+	"\x06levels\x18x \x01(\rR\x06levels\x12,\n" +
+	"\x11lists_forerunners\x18\xfa\x05 \x01(\bR\x10listsForerunners\x12\x18\n" +
 	"\aaborted\x18y \x01(\bR\aaborted\x12\x1c\n" +
 	"\tdiscarded\x18z \x01(\x04R\tdiscarded\x12(\n" +
 	"\x06repeat\x18\xd6\x03 \x01(\v2\x0f.realmfs.RepeatR\x06repeat\".\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\x8c\x02\n" +
+	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\xc8\x02\n" +
 	"\x06Repeat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12*\n" +
 	"\x05parts\x18\x03 \x03(\v2\x14.realmfs.Repeat.PartR\x05parts\x12\x18\n" +
 	"\astrayed\x18\x04 \x03(\rR\astrayed\x12#\n" +
 	"\rstrayed_since\x18\x05 \x01(\x03R\fstrayedSince\x12#\n" +
-	"\rstrayed_until\x18\x06 \x01(\x03R\fstrayedUntil\x1aL\n" +
+	"\rstrayed_until\x18\x06 \x01(\x03R\fstrayedUntil\x12:\n" +
+	"\rearlier_parts\x18\xc8\x06 \x03(\v2\x14.realmfs.Repeat.PartR\fearlierParts\x1aL\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\arestore\x18\x02 \x01(\x04R\arestore\x12\x14\n" +
@@ -2257,31 +2275,32 @@ var file_restore_proto_depIdxs = []int32{
 	32, // 9: realmfs.Restore.ticket:type_name -> realmfs.Ticket
 	6,  // 10: realmfs.Restore.repeat:type_name -> realmfs.Repeat
 	25, // 11: realmfs.Repeat.parts:type_name -> realmfs.Repeat.Part
-	32, // 12: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
-	5,  // 13: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
-	26, // 14: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
-	27, // 15: realmfs.Edit.name:type_name -> realmfs.Edit.Name
-	28, // 16: realmfs.Edit.link:type_name -> realmfs.Edit.Link
-	29, // 17: realmfs.EditsRequest.header:type_name -> realmfs.Header
-	8,  // 18: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
-	1,  // 19: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
-	11, // 20: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
-	0,  // 21: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
-	13, // 22: realmfs.RestoreStep.shard_edits:type_name -> realmfs.EditCounts
-	29, // 23: realmfs.VoidRequest.header:type_name -> realmfs.Header
-	29, // 24: realmfs.DiscardRequest.header:type_name -> realmfs.Header
-	19, // 25: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
-	19, // 26: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
-	33, // 27: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
-	33, // 28: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
-	34, // 29: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
-	34, // 30: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	34, // 31: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 12: realmfs.Repeat.earlier_parts:type_name -> realmfs.Repeat.Part
+	32, // 13: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
+	5,  // 14: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
+	26, // 15: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
+	27, // 16: realmfs.Edit.name:type_name -> realmfs.Edit.Name
+	28, // 17: realmfs.Edit.link:type_name -> realmfs.Edit.Link
+	29, // 18: realmfs.EditsRequest.header:type_name -> realmfs.Header
+	8,  // 19: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
+	1,  // 20: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
+	11, // 21: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
+	0,  // 22: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
+	13, // 23: realmfs.RestoreStep.shard_edits:type_name -> realmfs.EditCounts
+	29, // 24: realmfs.VoidRequest.header:type_name -> realmfs.Header
+	29, // 25: realmfs.DiscardRequest.header:type_name -> realmfs.Header
+	19, // 26: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
+	19, // 27: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
+	33, // 28: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
+	33, // 29: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
+	34, // 30: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
+	34, // 31: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
+	34, // 32: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }

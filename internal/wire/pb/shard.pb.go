@@ -1220,6 +1220,7 @@ type SnapshotsRequest struct {
 	BesidesIn     uint64 `protobuf:"varint,761,opt,name=besides_in,json=besidesIn,proto3" json:"besides_in,omitempty"` // If set, without the ancestors' snapshots in which it had this parent.
 	After         uint64 `protobuf:"varint,331,opt,name=after,proto3" json:"after,omitempty"`                          // Only those with a higher sequence.
 	Limit         uint32 `protobuf:"varint,332,opt,name=limit,proto3" json:"limit,omitempty"`                          // At most so many, unless it is 0. A page may be shorter in any case.
+	Forerunner    uint64 `protobuf:"varint,762,opt,name=forerunner,proto3" json:"forerunner,omitempty"`                // Those that hold this one of the directory's Inode.forerunners, instead.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1325,13 @@ func (x *SnapshotsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *SnapshotsRequest) GetForerunner() uint64 {
+	if x != nil {
+		return x.Forerunner
+	}
+	return 0
+}
+
 type SnapshotsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1399,7 +1407,6 @@ type AcquireRequest struct {
 	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
 	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                 // As in Step.
-	Mappable      bool                   `protobuf:"varint,730,opt,name=mappable,proto3" json:"mappable,omitempty"`                  // See AttendRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1497,13 +1504,6 @@ func (x *AcquireRequest) GetReceiving() []*Reservation {
 	return nil
 }
 
-func (x *AcquireRequest) GetMappable() bool {
-	if x != nil {
-		return x.Mappable
-	}
-	return false
-}
-
 // RecallRequest asks how the recall of a write lease stands. Only the shard can
 // tell a client's fault from an outage of the servers.
 type RecallRequest struct {
@@ -1573,7 +1573,6 @@ type RecallReply struct {
 	HolderIsSilent      bool                   `protobuf:"varint,1,opt,name=holder_is_silent,json=holderIsSilent,proto3" json:"holder_is_silent,omitempty"`              // Though the servers work, and it has been heard by this leader.
 	CountedMilliseconds uint32                 `protobuf:"varint,2,opt,name=counted_milliseconds,json=countedMilliseconds,proto3" json:"counted_milliseconds,omitempty"` // Towards the holder's fence.
 	HolderAwaits        []uint64               `protobuf:"varint,3,rep,packed,name=holder_awaits,json=holderAwaits,proto3" json:"holder_awaits,omitempty"`               // What the holder has lately given as RecallRequest.awaits.
-	HolderMayMap        bool                   `protobuf:"varint,4,opt,name=holder_may_map,json=holderMayMap,proto3" json:"holder_may_map,omitempty"`                    // See AttendRequest.mappable.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1627,13 +1626,6 @@ func (x *RecallReply) GetHolderAwaits() []uint64 {
 		return x.HolderAwaits
 	}
 	return nil
-}
-
-func (x *RecallReply) GetHolderMayMap() bool {
-	if x != nil {
-		return x.HolderMayMap
-	}
-	return false
 }
 
 // A session numbers its requests for leases, and says with each release which it
@@ -1809,9 +1801,8 @@ type AttendRequest struct {
 	Marked     uint64   `protobuf:"varint,71,opt,name=marked,proto3" json:"marked,omitempty"`
 	Voided     uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
 	// It is giving a lease back, behind writes that are on a slow link, that servers have no room for, or that wait for a base.
-	Sending       bool     `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
-	Flushing      bool     `protobuf:"varint,140,opt,name=flushing,proto3" json:"flushing,omitempty"`        // Answer at once: a flush is under way, and the next poll may report it.
-	Mappable      []uint64 `protobuf:"varint,730,rep,packed,name=mappable,proto3" json:"mappable,omitempty"` // The files whose leases it has or wants, and that it could write through a mapping.
+	Sending       bool `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
+	Flushing      bool `protobuf:"varint,140,opt,name=flushing,proto3" json:"flushing,omitempty"` // Answer at once: a flush is under way, and the next poll may report it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,13 +1905,6 @@ func (x *AttendRequest) GetFlushing() bool {
 		return x.Flushing
 	}
 	return false
-}
-
-func (x *AttendRequest) GetMappable() []uint64 {
-	if x != nil {
-		return x.Mappable
-	}
-	return nil
 }
 
 // Mark says that a session has a file open for writing. See Changes.unfinished.
@@ -2317,14 +2301,15 @@ type Step struct {
 	//	*Step_SetAttr
 	//	*Step_SetXattr
 	//	*Step_SetLock
-	Op            isStep_Op      `protobuf_oneof:"op"`
-	Tags          []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
-	OverQuota     bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
-	MayPostpone   bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
-	Postponed     bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
-	Receiving     []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                         // Those that its caller holds, at most wire.MaxReceiving.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Op                isStep_Op      `protobuf_oneof:"op"`
+	Tags              []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                                            // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
+	OverQuota         bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`                          // Set by the shard's leader: refuse it, if nothing else does.
+	MayPostpone       bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"`                   // Its caller waits, and offers it again after the outcome wire.Postponed.
+	Postponed         bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                                          // Set by the shard's leader: give it that outcome.
+	Receiving         []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                                           // Those that its caller holds, at most wire.MaxReceiving.
+	DatesPredecessors bool           `protobuf:"varint,762,opt,name=dates_predecessors,json=datesPredecessors,proto3" json:"dates_predecessors,omitempty"` // Set by the shard's leader from level 3 on: keep Inode.previous_mtime.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -2476,6 +2461,13 @@ func (x *Step) GetReceiving() []*Reservation {
 		return x.Receiving
 	}
 	return nil
+}
+
+func (x *Step) GetDatesPredecessors() bool {
+	if x != nil {
+		return x.DatesPredecessors
+	}
+	return false
 }
 
 type isStep_Op interface {
@@ -2717,10 +2709,11 @@ type FileChange struct {
 	Drop    *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
 	GapEnd  uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
 	// These two need level 3.
-	Rewrites       bool `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
-	Amends         bool `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // So far, its handle has changed or added no more than a header's worth.
-	Patches        bool `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // It amends, and its handle has replaced bytes that had been written.
-	KeepsAbandoned bool `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
+	Rewrites       bool  `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
+	Amends         bool  `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // So far, its handle has changed or added no more than a header's worth.
+	Patches        bool  `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // Only in logs from before more_patches. It sets patched_index.
+	MorePatches    int32 `protobuf:"varint,882,opt,name=more_patches,json=morePatches,proto3" json:"more_patches,omitempty"`          // Its handles that have become patches, less those that have turned out to be none. See Inode.patches.
+	KeepsAbandoned bool  `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2837,6 +2830,13 @@ func (x *FileChange) GetPatches() bool {
 		return x.Patches
 	}
 	return false
+}
+
+func (x *FileChange) GetMorePatches() int32 {
+	if x != nil {
+		return x.MorePatches
+	}
+	return 0
 }
 
 func (x *FileChange) GetKeepsAbandoned() bool {
@@ -5339,7 +5339,11 @@ type SetAttr_History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rewrites      uint32                 `protobuf:"varint,1,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	WrittenMtime  int64                  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
-	PatchedIndex  uint64                 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
+	PatchedIndex  uint64                 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"` // Only in logs from before patches.
+	Patches       uint32                 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
+	UnpatchedSize uint64                 `protobuf:"varint,883,opt,name=unpatched_size,json=unpatchedSize,proto3" json:"unpatched_size,omitempty"`
+	PreviousMtime int64                  `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"`
+	RemovedTime   int64                  `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"` // Only with it does a directory get the history.
 	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
 	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
 	Unordered     bool                   `protobuf:"varint,4,opt,name=unordered,proto3" json:"unordered,omitempty"` // Its written_index becomes unknown instead.
@@ -5394,6 +5398,34 @@ func (x *SetAttr_History) GetWrittenMtime() int64 {
 func (x *SetAttr_History) GetPatchedIndex() uint64 {
 	if x != nil {
 		return x.PatchedIndex
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetPatches() uint32 {
+	if x != nil {
+		return x.Patches
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetUnpatchedSize() uint64 {
+	if x != nil {
+		return x.UnpatchedSize
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetRemovedTime() int64 {
+	if x != nil {
+		return x.RemovedTime
 	}
 	return 0
 }
@@ -5684,7 +5716,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
-	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xa8\x02\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xc9\x02\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -5696,11 +5728,14 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"besides_in\x18\xf9\x05 \x01(\x04R\tbesidesIn\x12\x15\n" +
 	"\x05after\x18\xcb\x02 \x01(\x04R\x05after\x12\x15\n" +
-	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\"r\n" +
+	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\x12\x1f\n" +
+	"\n" +
+	"forerunner\x18\xfa\x05 \x01(\x04R\n" +
+	"forerunner\"r\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xaf\x02\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x9a\x02\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -5711,17 +5746,15 @@ const file_shard_proto_rawDesc = "" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
 	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12\x1b\n" +
-	"\bmappable\x18\xda\x05 \x01(\bR\bmappable\"b\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingJ\x06\b\xda\x05\x10\xdb\x05\"b\n" +
 	"\rRecallRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
-	"\x06awaits\x18\x03 \x03(\x04R\x06awaits\"\xb5\x01\n" +
+	"\x06awaits\x18\x03 \x03(\x04R\x06awaits\"\x95\x01\n" +
 	"\vRecallReply\x12(\n" +
 	"\x10holder_is_silent\x18\x01 \x01(\bR\x0eholderIsSilent\x121\n" +
 	"\x14counted_milliseconds\x18\x02 \x01(\rR\x13countedMilliseconds\x12#\n" +
-	"\rholder_awaits\x18\x03 \x03(\x04R\fholderAwaits\x12$\n" +
-	"\x0eholder_may_map\x18\x04 \x01(\bR\fholderMayMap\"6\n" +
+	"\rholder_awaits\x18\x03 \x03(\x04R\fholderAwaitsJ\x04\b\x04\x10\x05\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
@@ -5733,7 +5766,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12&\n" +
 	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12\x17\n" +
-	"\x06losses\x18\xe0\x03 \x01(\bR\x06losses\"\xc5\x02\n" +
+	"\x06losses\x18\xe0\x03 \x01(\bR\x06losses\"\xb0\x02\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
@@ -5747,8 +5780,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06marked\x18G \x01(\x04R\x06marked\x12\x16\n" +
 	"\x06voided\x18H \x01(\x04R\x06voided\x12\x18\n" +
 	"\asending\x18Z \x01(\bR\asending\x12\x1b\n" +
-	"\bflushing\x18\x8c\x01 \x01(\bR\bflushing\x12\x1b\n" +
-	"\bmappable\x18\xda\x05 \x03(\x04R\bmappable\"J\n" +
+	"\bflushing\x18\x8c\x01 \x01(\bR\bflushingJ\x06\b\xda\x05\x10\xdb\x05\"J\n" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
@@ -5783,7 +5815,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xa9\x04\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xd9\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -5799,7 +5831,8 @@ const file_shard_proto_rawDesc = "" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
 	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponed\x123\n" +
-	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingB\x04\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12.\n" +
+	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessorsB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
@@ -5815,7 +5848,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\x8e\x03\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xb2\x03\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -5829,7 +5862,8 @@ const file_shard_proto_rawDesc = "" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1b\n" +
 	"\brewrites\x18\xf8\x05 \x01(\bR\brewrites\x12\x17\n" +
 	"\x06amends\x18\xf0\x06 \x01(\bR\x06amends\x12\x19\n" +
-	"\apatches\x18\xf1\x06 \x01(\bR\apatches\x12(\n" +
+	"\apatches\x18\xf1\x06 \x01(\bR\apatches\x12\"\n" +
+	"\fmore_patches\x18\xf2\x06 \x01(\x05R\vmorePatches\x12(\n" +
 	"\x0fkeeps_abandoned\x18\xf9\x05 \x01(\bR\x0ekeepsAbandonedB\x06\n" +
 	"\x04_cut\"*\n" +
 	"\x04Hole\x12\x12\n" +
@@ -5871,7 +5905,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xe1\x05\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf0\x06\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5887,11 +5921,15 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xd0\x01\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xdf\x02\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
-	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x1a\n" +
+	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x19\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12&\n" +
+	"\x0eunpatched_size\x18\xf3\x06 \x01(\x04R\runpatchedSize\x12&\n" +
+	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12\"\n" +
+	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
 	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +
 	"\tunordered\x18\x04 \x01(\bR\tunorderedB\a\n" +

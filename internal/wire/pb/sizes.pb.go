@@ -26,6 +26,7 @@ const (
 // DirSizes asks a shard what its own inodes add up to below some live directories.
 type DirSizesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	AtOnce        bool                   `protobuf:"varint,900,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"` // Answer with no sizes while the sums are being added up.
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Dirs          []uint64               `protobuf:"varint,2,rep,packed,name=dirs,proto3" json:"dirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -60,6 +61,13 @@ func (x *DirSizesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DirSizesRequest.ProtoReflect.Descriptor instead.
 func (*DirSizesRequest) Descriptor() ([]byte, []int) {
 	return file_sizes_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DirSizesRequest) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
 }
 
 func (x *DirSizesRequest) GetHeader() *Header {
@@ -200,8 +208,9 @@ var File_sizes_proto protoreflect.FileDescriptor
 
 const file_sizes_proto_rawDesc = "" +
 	"\n" +
-	"\vsizes.proto\x12\arealmfs\x1a\vshard.proto\"N\n" +
-	"\x0fDirSizesRequest\x12'\n" +
+	"\vsizes.proto\x12\arealmfs\x1a\vshard.proto\"h\n" +
+	"\x0fDirSizesRequest\x12\x18\n" +
+	"\aat_once\x18\x84\a \x01(\bR\x06atOnce\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04dirs\x18\x02 \x03(\x04R\x04dirs\"\xbe\x01\n" +
 	"\rDirSizesReply\x12\x1a\n" +

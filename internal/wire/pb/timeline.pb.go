@@ -815,6 +815,8 @@ type CreateSnapshotRequest struct {
 	FlushNanoseconds int64                  `protobuf:"varint,3,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // First let reachable writers flush, for at most this long.
 	// The sequence of a snapshot that reserves the directory. That goes in the same step, and ENOENT says that it has gone before.
 	Replaces      uint64 `protobuf:"varint,630,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Draft         uint64 `protobuf:"varint,762,opt,name=draft,proto3" json:"draft,omitempty"`                          // From level 3 on: no new one is taken, and the draft with this sequence gets the name.
+	OnlyFlush     bool   `protobuf:"varint,763,opt,name=only_flush,json=onlyFlush,proto3" json:"only_flush,omitempty"` // None is taken, since a draft is to follow.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +877,20 @@ func (x *CreateSnapshotRequest) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *CreateSnapshotRequest) GetDraft() uint64 {
+	if x != nil {
+		return x.Draft
+	}
+	return 0
+}
+
+func (x *CreateSnapshotRequest) GetOnlyFlush() bool {
+	if x != nil {
+		return x.OnlyFlush
+	}
+	return false
 }
 
 type DeleteSnapshotRequest struct {
@@ -2623,12 +2639,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x17\n" +
 	"\x04user\x18\x05 \x01(\rH\x00R\x04user\x88\x01\x01B\a\n" +
-	"\x05_user\"\xc1\x01\n" +
+	"\x05_user\"\xf8\x01\n" +
 	"\x15CreateSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12+\n" +
 	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\x12\x1b\n" +
-	"\breplaces\x18\xf6\x04 \x01(\x04R\breplacesJ\x06\b\xf8\x05\x10\xf9\x05\"\xa6\x01\n" +
+	"\breplaces\x18\xf6\x04 \x01(\x04R\breplaces\x12\x15\n" +
+	"\x05draft\x18\xfa\x05 \x01(\x04R\x05draft\x12\x1e\n" +
+	"\n" +
+	"only_flush\x18\xfb\x05 \x01(\bR\tonlyFlushJ\x06\b\xf8\x05\x10\xf9\x05\"\xa6\x01\n" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +

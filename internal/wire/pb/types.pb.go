@@ -599,12 +599,17 @@ type Inode struct {
 	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	// From level 3 on: how often a file under its name was removed before another came, and the index of
 	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
-	Removals     uint32 `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
-	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
-	// From level 3 on, for contents that were amended since written_index: their mtime before that, and the
-	// index of the last amendment that was a patch, or 0. See FileChange.
-	WrittenMtime int64  `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
-	PatchedIndex uint64 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
+	Removals      uint32   `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
+	RemovedIndex  uint64   `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
+	RemovedTime   int64    `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`       // By the remover's clock. It is set if the last was a directory, or a file of another shard.
+	PreviousMtime int64    `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // When the contents that it has replaced or followed were written, or 0 if that is unknown.
+	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`                   // Of a directory: the removed ones whose name it has taken, if a snapshot had them.
+	// From level 3 on, for contents that were amended since written_index: their mtime before that. See FileChange.
+	WrittenMtime int64 `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
+	// From level 3 on: how many handles have overwritten a part of the finished contents since the last rewrite, and if any has, the index of the last change.
+	Patches       uint32 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
+	UnpatchedSize uint64 `protobuf:"varint,883,opt,name=unpatched_size,json=unpatchedSize,proto3" json:"unpatched_size,omitempty"` // Before the first of them.
+	PatchedIndex  uint64 `protobuf:"varint,881,opt,name=patched_index,json=patchedIndex,proto3" json:"patched_index,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
 	// From level 3 on: the inode whose advisory locks it shares, since a rollback has put it in that one's place. Or 0.
@@ -861,9 +866,44 @@ func (x *Inode) GetRemovedIndex() uint64 {
 	return 0
 }
 
+func (x *Inode) GetRemovedTime() int64 {
+	if x != nil {
+		return x.RemovedTime
+	}
+	return 0
+}
+
+func (x *Inode) GetPreviousMtime() int64 {
+	if x != nil {
+		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *Inode) GetForerunners() []uint64 {
+	if x != nil {
+		return x.Forerunners
+	}
+	return nil
+}
+
 func (x *Inode) GetWrittenMtime() int64 {
 	if x != nil {
 		return x.WrittenMtime
+	}
+	return 0
+}
+
+func (x *Inode) GetPatches() uint32 {
+	if x != nil {
+		return x.Patches
+	}
+	return 0
+}
+
+func (x *Inode) GetUnpatchedSize() uint64 {
+	if x != nil {
+		return x.UnpatchedSize
 	}
 	return 0
 }
@@ -1240,6 +1280,7 @@ type Hidden struct {
 	// credential for one of them goes on reading it if the directory is moved away or removed.
 	Within        []uint64 `protobuf:"varint,2,rep,packed,name=within,proto3" json:"within,omitempty"`
 	Except        []uint64 `protobuf:"varint,3,rep,packed,name=except,proto3" json:"except,omitempty"` // Its tasks do not read these directories, so changes in them do not end its sharing.
+	Draft         bool     `protobuf:"varint,762,opt,name=draft,proto3" json:"draft,omitempty"`        // No task shares it, and it may yet get a name. See the timeline's drafts.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1334,13 @@ func (x *Hidden) GetExcept() []uint64 {
 		return x.Except
 	}
 	return nil
+}
+
+func (x *Hidden) GetDraft() bool {
+	if x != nil {
+		return x.Draft
+	}
+	return false
 }
 
 type Hold struct {
@@ -2617,9 +2665,11 @@ type RestoreTrace struct {
 	// If set, this traces a directory, the target, that was later moved out of what the restore with
 	// this number had made. See timeline/torn_moved_out.go.
 	DepartedFrom  uint64   `protobuf:"varint,335,opt,name=departed_from,json=departedFrom,proto3" json:"departed_from,omitempty"`
-	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that then had a part of that directory.
-	Top           uint64   `protobuf:"varint,337,opt,name=top,proto3" json:"top,omitempty"`              // The directory that it has made, or else what it has rolled back.
-	Id            []byte   `protobuf:"bytes,470,opt,name=id,proto3" json:"id,omitempty"`                 // Only in a recovery's list: that of a restore which has begun to switch names.
+	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"`                      // Those that then had a part of that directory.
+	Top           uint64   `protobuf:"varint,337,opt,name=top,proto3" json:"top,omitempty"`                                   // The directory that it has made, or else what it has rolled back.
+	Id            []byte   `protobuf:"bytes,470,opt,name=id,proto3" json:"id,omitempty"`                                      // Only in a recovery's list: that of a restore which has begun to switch names.
+	Shelf         *Shelf   `protobuf:"bytes,900,opt,name=shelf,proto3" json:"shelf,omitempty"`                                // In a recovery's list, that of an earlier recovery.
+	SetAsideAt    uint64   `protobuf:"varint,901,opt,name=set_aside_at,json=setAsideAt,proto3" json:"set_aside_at,omitempty"` // Only in a recovery's list: the position of the renaming, if the trace is to be shelved.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2780,6 +2830,81 @@ func (x *RestoreTrace) GetId() []byte {
 	return nil
 }
 
+func (x *RestoreTrace) GetShelf() *Shelf {
+	if x != nil {
+		return x.Shelf
+	}
+	return nil
+}
+
+func (x *RestoreTrace) GetSetAsideAt() uint64 {
+	if x != nil {
+		return x.SetAsideAt
+	}
+	return 0
+}
+
+// Shelf marks the trace of a restore that a recovery has set aside. See timeline/torn_shelf.go.
+type Shelf struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // Of the renaming.
+	From          *Place                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"` // Empty once an operator has accepted the recovery.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shelf) Reset() {
+	*x = Shelf{}
+	mi := &file_types_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shelf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shelf) ProtoMessage() {}
+
+func (x *Shelf) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
+func (*Shelf) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Shelf) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Shelf) GetFrom() *Place {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Shelf) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // Levels are the format levels that a cluster's programs must be able to run. They never fall, and 0 means level.Two.
 type Levels struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2791,7 +2916,7 @@ type Levels struct {
 
 func (x *Levels) Reset() {
 	*x = Levels{}
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2928,7 @@ func (x *Levels) String() string {
 func (*Levels) ProtoMessage() {}
 
 func (x *Levels) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2941,7 @@ func (x *Levels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Levels.ProtoReflect.Descriptor instead.
 func (*Levels) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{27}
+	return file_types_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Levels) GetServers() int32 {
@@ -2844,7 +2969,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_types_proto_msgTypes[28]
+	mi := &file_types_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2981,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[28]
+	mi := &file_types_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2994,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{28}
+	return file_types_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Program) GetRelease() string {
@@ -2897,7 +3022,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_types_proto_msgTypes[29]
+	mi := &file_types_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3034,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[29]
+	mi := &file_types_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3047,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{29}
+	return file_types_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reservation) GetDir() uint64 {
@@ -2953,7 +3078,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[30]
+	mi := &file_types_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3090,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[30]
+	mi := &file_types_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3144,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[31]
+	mi := &file_types_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3156,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[31]
+	mi := &file_types_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,8 +3237,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa9\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdb\v\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3149,8 +3273,13 @@ const file_types_proto_rawDesc = "" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
-	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12$\n" +
-	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
+	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\"\n" +
+	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12&\n" +
+	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12!\n" +
+	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12$\n" +
+	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12\x19\n" +
+	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12&\n" +
+	"\x0eunpatched_size\x18\xf3\x06 \x01(\x04R\runpatchedSize\x12$\n" +
 	"\rpatched_index\x18\xf1\x06 \x01(\x04R\fpatchedIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
 	"\tlocked_as\x18\xe2\x04 \x01(\x04R\blockedAs\x12\x1c\n" +
@@ -3199,13 +3328,14 @@ const file_types_proto_rawDesc = "" +
 	"\vrolled_back\x18\xe0\x03 \x01(\x04R\n" +
 	"rolledBack\x12%\n" +
 	"\x0erolled_back_to\x18\xe1\x03 \x01(\x04R\frolledBackTo\x12\x1b\n" +
-	"\breserves\x18\xf6\x04 \x01(\bR\breservesJ\x06\b\xf8\x05\x10\xf9\x05\"X\n" +
+	"\breserves\x18\xf6\x04 \x01(\bR\breservesJ\x06\b\xf8\x05\x10\xf9\x05\"o\n" +
 	"\x06Hidden\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +
 	"credential\x12\x16\n" +
 	"\x06within\x18\x02 \x03(\x04R\x06within\x12\x16\n" +
-	"\x06except\x18\x03 \x03(\x04R\x06except\"8\n" +
+	"\x06except\x18\x03 \x03(\x04R\x06except\x12\x15\n" +
+	"\x05draft\x18\xfa\x05 \x01(\bR\x05draft\"8\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x1e\n" +
 	"\n" +
@@ -3330,7 +3460,7 @@ const file_types_proto_rawDesc = "" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\fR\x04path\x12'\n" +
 	"\x0fannounced_bytes\x18\a \x01(\x04R\x0eannouncedBytes\x12\x18\n" +
-	"\asession\x18\b \x01(\x04R\asession\"\x98\x04\n" +
+	"\asession\x18\b \x01(\x04R\asession\"\xe2\x04\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
@@ -3349,7 +3479,14 @@ const file_types_proto_rawDesc = "" +
 	"\rdeparted_from\x18\xcf\x02 \x01(\x04R\fdepartedFrom\x12\x17\n" +
 	"\x06shards\x18\xd0\x02 \x03(\rR\x06shards\x12\x11\n" +
 	"\x03top\x18\xd1\x02 \x01(\x04R\x03top\x12\x0f\n" +
-	"\x02id\x18\xd6\x03 \x01(\fR\x02id\":\n" +
+	"\x02id\x18\xd6\x03 \x01(\fR\x02id\x12%\n" +
+	"\x05shelf\x18\x84\a \x01(\v2\x0e.realmfs.ShelfR\x05shelf\x12!\n" +
+	"\fset_aside_at\x18\x85\a \x01(\x04R\n" +
+	"setAsideAt\"[\n" +
+	"\x05Shelf\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\"\n" +
+	"\x04from\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\":\n" +
 	"\x06Levels\x12\x18\n" +
 	"\aservers\x18\x01 \x01(\x05R\aservers\x12\x16\n" +
 	"\x06mounts\x18\x02 \x01(\x05R\x06mounts\"9\n" +
@@ -3373,7 +3510,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -3404,43 +3541,46 @@ var file_types_proto_goTypes = []any{
 	(*Seat)(nil),               // 26: realmfs.Seat
 	(*Quota)(nil),              // 27: realmfs.Quota
 	(*RestoreTrace)(nil),       // 28: realmfs.RestoreTrace
-	(*Levels)(nil),             // 29: realmfs.Levels
-	(*Program)(nil),            // 30: realmfs.Program
-	(*Reservation)(nil),        // 31: realmfs.Reservation
-	(*Inode_Cut)(nil),          // 32: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 33: realmfs.Group.Displaced
-	nil,                        // 34: realmfs.LogPoints.GroupsEntry
+	(*Shelf)(nil),              // 29: realmfs.Shelf
+	(*Levels)(nil),             // 30: realmfs.Levels
+	(*Program)(nil),            // 31: realmfs.Program
+	(*Reservation)(nil),        // 32: realmfs.Reservation
+	(*Inode_Cut)(nil),          // 33: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 34: realmfs.Group.Displaced
+	nil,                        // 35: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	32, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	33, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	13, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	12, // 7: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
 	14, // 8: realmfs.Session.holder:type_name -> realmfs.Holder
-	30, // 9: realmfs.Session.program:type_name -> realmfs.Program
-	33, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	31, // 9: realmfs.Session.program:type_name -> realmfs.Program
+	34, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
 	17, // 11: realmfs.MapChange.stores:type_name -> realmfs.Store
 	18, // 12: realmfs.MapChange.groups:type_name -> realmfs.Group
 	19, // 13: realmfs.MapChange.coding:type_name -> realmfs.Coding
 	25, // 14: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	29, // 15: realmfs.Cluster.levels:type_name -> realmfs.Levels
+	30, // 15: realmfs.Cluster.levels:type_name -> realmfs.Levels
 	1,  // 16: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	34, // 17: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	35, // 17: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
 	26, // 18: realmfs.Crew.seats:type_name -> realmfs.Seat
 	10, // 19: realmfs.RestoreTrace.target:type_name -> realmfs.Place
 	11, // 20: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
 	11, // 21: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
 	10, // 22: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	23, // 23: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	29, // 23: realmfs.RestoreTrace.shelf:type_name -> realmfs.Shelf
+	10, // 24: realmfs.Shelf.from:type_name -> realmfs.Place
+	23, // 25: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -3455,7 +3595,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

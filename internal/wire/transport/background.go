@@ -24,6 +24,8 @@ const (
 	batchPerProcessor = 2
 	// However busy the server is, the whole line gets its turn in about longestRound.
 	longestRound = time.Second
+	// It takes up to overloadedRound if that would let in more than the processors can do. Raft and the saves would queue behind those.
+	overloadedRound = 4 * time.Second
 	// A task without leases makes thousands of steps one after another. So one step is let in for each stepPace in any case.
 	stepPace = 100 * time.Microsecond
 	// A connection that has waited for longWait may then send passesAfterWait calls without waiting,
@@ -31,6 +33,9 @@ const (
 	longWait        = longestRound / 2
 	passesAfterWait = 32
 	passesLast      = 2 * time.Millisecond // So they serve mostly calls that have arrived meanwhile.
+	// Whenever its waits add up to backlogWait, so may all that have arrived by then. A mount can have hundreds, and a save behind them.
+	// Without TLS that holds for every turn.
+	backlogWait = 200 * time.Millisecond
 	// Background calls get one turn in so many, however many others wait.
 	backgroundShare = 4
 
@@ -49,10 +54,12 @@ type backgroundLine struct {
 	readers     headcount
 	called      int          // Only run uses it.
 	unused      atomic.Int64 // Of the last batch. So many more may pass without waiting.
+	room        func() int   // See runQueueRoom.
+	behind      lag
 }
 
 func newBackgroundLine() *backgroundLine {
-	return &backgroundLine{soon: make(chan struct{}), later: make(chan struct{})}
+	return &backgroundLine{soon: make(chan struct{}), later: make(chan struct{}), room: runQueueRoom}
 }
 
 // enter waits for a call's turn.
@@ -88,8 +95,7 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 		case <-ctx.Done():
 			return
 		}
-		left := batchPerProcessor*runtime.GOMAXPROCS(0) + int(time.Duration(l.length.Load())*min(busy, longestRound)/longestRound) - 1
-		left += int(min(l.steps.Load(), int64(busy/stepPace)))
+		left := l.batch(busy) - 1
 		for left > 0 && l.callNext() {
 			left--
 		}
@@ -101,6 +107,23 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 		}
 		busy = time.Since(began)
 	}
+}
+
+// batch returns how many to let in, if the processors have been busy for so long since the last were.
+func (l *backgroundLine) batch(busy time.Duration) int {
+	few := batchPerProcessor * runtime.GOMAXPROCS(0)
+	due := func(round time.Duration) int {
+		return int(time.Duration(l.length.Load()) * min(busy, longestRound) / round)
+	}
+	wanted := few + due(longestRound) + int(min(l.steps.Load(), int64(busy/stepPace)))
+	if wanted == few {
+		return few
+	}
+	room := l.room()
+	if room < wanted {
+		l.behind.note()
+	}
+	return min(wanted, max(room, 1+due(overloadedRound)))
 }
 
 // callNext reports false if nobody waits.
@@ -120,20 +143,37 @@ func (l *backgroundLine) callNext() bool {
 }
 
 // awaitTurn returns when a frame may be read on.
-func (c *caller) awaitTurn(h header) error {
+func (c *caller) awaitTurn(h *header) error {
 	line := c.account.budget.background
+	hasWaited := c.backlog > 0
+	c.backlog = max(c.backlog-headerSize-h.message-h.bulk, 0)
 	if h.priority == wire.Urgent || line == nil {
 		return c.account.pace(c.ctx, h)
 	}
-	if line.readers.add(&c.counted); c.passes > 0 && time.Since(c.waitedUntil) < passesLast {
+	if line.readers.add(&c.counted); hasWaited || c.passes > 0 && time.Since(c.waitedUntil) < passesLast {
+		defer func(own wire.Priority) { h.priority = own }(h.priority)
 		c.passes, h.priority = c.passes-1, wire.Urgent
 	}
 	began := time.Now()
 	err := c.account.pace(c.ctx, h)
+	if c.waited += time.Since(began); c.waited >= backlogWait || c.account.calls == serverCalls && !hasWaited {
+		c.waited, c.backlog = 0, c.unread()
+	}
 	if time.Since(began) >= longWait {
 		c.passes, c.waitedUntil = passesAfterWait, time.Now()
 	}
 	return err
+}
+
+// unread returns about how many bytes have arrived, and are still to be read. Nil has none.
+func (c *conn) unread() (bytes int) {
+	if c == nil {
+		return 0
+	}
+	_ = c.socket.raw.Control(func(fd uintptr) { // Both fail only on a closed socket.
+		bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+	})
+	return bytes + c.reader.Buffered()
 }
 
 // headcount counts the connections that have been used in each second.

@@ -22,7 +22,7 @@ func TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit(t *testing.T) {
 		var inside atomic.Int32
 		for i := range clients {
 			go func() {
-				if b.open(render(1), machine(i)).pace(t.Context(), header{method: wire.Lookup.ID, priority: wire.Background}) == nil {
+				if b.open(render(1), machine(i)).pace(t.Context(), &header{method: wire.Lookup.ID, priority: wire.Background}) == nil {
 					inside.Add(1)
 				}
 			}()
@@ -30,12 +30,12 @@ func TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit(t *testing.T) {
 		if synctest.Wait(); int(inside.Load()) > batchPerProcessor*runtime.GOMAXPROCS(0) {
 			t.Errorf("%d clients may read before a processor is idle", inside.Load())
 		}
-		if err := b.open(render(1), machine(0)).pace(t.Context(), header{method: wire.Commit.ID}); err != nil { // A wait would be a deadlock.
+		if err := b.open(render(1), machine(0)).pace(t.Context(), &header{method: wire.Commit.ID}); err != nil { // A wait would be a deadlock.
 			t.Error(err)
 		}
 		var saving atomic.Bool
 		go func() {
-			saving.Store(b.open(render(1), machine(0)).pace(t.Context(), header{method: wire.Lookup.ID, priority: wire.Soon}) == nil)
+			saving.Store(b.open(render(1), machine(0)).pace(t.Context(), &header{method: wire.Lookup.ID, priority: wire.Soon}) == nil)
 		}()
 		for range 2 {
 			synctest.Wait()
@@ -56,10 +56,10 @@ func TestStepsBeyondTheBudgetArePacedWhileACrowdNeedsTheTime(t *testing.T) {
 		b := budget{background: newBackgroundLine()}
 		go b.background.run(t.Context(), func() {})
 		b.background.length.Store(crowdLine)
-		_ = b.open(render(1), machine(1)).pace(t.Context(), header{method: wire.Commit.ID})
+		_ = b.open(render(1), machine(1)).pace(t.Context(), &header{method: wire.Commit.ID})
 		greedy, began := b.open(render(1), machine(0)), time.Now()
 		for range time.Second / frameWork {
-			_ = greedy.pace(t.Context(), header{method: wire.Lookup.ID})
+			_ = greedy.pace(t.Context(), &header{method: wire.Lookup.ID})
 		}
 		if took := time.Since(began); took < 3*time.Second {
 			t.Errorf("a second's work took %v", took)
@@ -128,7 +128,7 @@ func TestACommitStandsBehindItsOwnClientsReadsForOneLongWaitOnly(t *testing.T) {
 		c := &caller{ctx: t.Context(), account: b.open(render(1), machine(0))}
 		time.AfterFunc(longestRound, func() { <-b.background.later }) // Any further wait would be a deadlock.
 		for range passesAfterWait + 1 {
-			if err := c.awaitTurn(header{method: wire.Subtree.ID, priority: wire.Background}); err != nil {
+			if err := c.awaitTurn(&header{method: wire.Subtree.ID, priority: wire.Background}); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -171,12 +171,12 @@ func TestManyAddressesShareTheTimeOfTheirCredential(t *testing.T) {
 			var b budget
 			var work atomic.Int64
 			var flood sync.WaitGroup
-			_ = b.open(render(2), machine(0)).pace(t.Context(), header{method: wire.Commit.ID})
+			_ = b.open(render(2), machine(0)).pace(t.Context(), &header{method: wire.Commit.ID})
 			ctx, cancel := context.WithTimeout(t.Context(), lasts)
 			defer cancel()
 			for _, a := range newHog(&b, addresses).accounts {
 				flood.Go(func() {
-					for ctx.Err() == nil && a.pace(ctx, header{message: 1 << 20}) == nil {
+					for ctx.Err() == nil && a.pace(ctx, &header{message: 1 << 20}) == nil {
 						work.Add(int64(messageByteWork << 20))
 					}
 				})

@@ -105,6 +105,7 @@ type budget struct {
 	accounts map[accountKey]*account
 	swept    time.Time
 	price    writePrice
+	spare    spareTime
 
 	background *backgroundLine // If it is nil, nobody waits there.
 
@@ -128,7 +129,8 @@ type account struct {
 	address netip.Addr
 	budget  *budget
 	share   *share
-	calls   pool // The pool of its ordinary calls. The next one is for its bulk.
+	calls   pool          // The pool of its ordinary calls. The next one is for its bulk.
+	inLine  chan struct{} // Its one place in the line for spare turns.
 
 	// budget.mu guards the rest.
 	connections int
@@ -137,7 +139,8 @@ type account struct {
 	// so that a busy client is slowed down and not fenced. So do long reads (searches.go).
 	full, heartbeatsFull, searchesFull time.Time
 
-	burst int // How much of burstBytes it has used, and not earned again.
+	burst  int // How much of burstBytes it has used, and not earned again.
+	unread int // The file data of its frames that are being paced.
 }
 
 func callsPool(holder credential.Holder) pool {
@@ -186,7 +189,7 @@ func (b *budget) account(holder credential.Holder, address netip.Addr) *account 
 		b.shares[key.serial] = &share{}
 	}
 	if b.accounts[key] == nil {
-		b.accounts[key] = &account{address: address, budget: b, share: b.shares[key.serial], calls: callsPool(holder)}
+		b.accounts[key] = &account{address: address, budget: b, share: b.shares[key.serial], calls: callsPool(holder), inLine: make(chan struct{}, 1)}
 		b.shares[key.serial].accounts++
 	}
 	return b.accounts[key]
@@ -275,7 +278,7 @@ func (a *account) saveUp(now time.Time) {
 func (a *account) byteWork(message, bulk int, written bool, now time.Time) time.Duration {
 	a.saveUp(now)
 	cheap := min(bulk, burstBytes-a.burst)
-	if max(a.held[clientBulk].bytes, a.budget.price.queued) > burstQueue {
+	if max(a.held[clientBulk].bytes+a.unread, a.budget.price.queued) > burstQueue {
 		cheap = 0
 	}
 	if a.othersSave(now) {
@@ -288,9 +291,12 @@ func (a *account) byteWork(message, bulk int, written bool, now time.Time) time.
 	return time.Duration(message)*messageByteWork + price.of(bulk-cheap+cheap/burstDiscount)
 }
 
-// pace waits until the account may send a frame whose header has been read.
-func (a *account) pace(ctx context.Context, h header) error {
-	if a.calls == serverCalls {
+// pace waits until the account may send a frame whose header has been read. It may give that a spare turn.
+func (a *account) pace(ctx context.Context, h *header) error {
+	if a.calls == serverCalls { // Without TLS that is everybody, and a launch must still wait in line.
+		if line := a.budget.background; h.priority != wire.Urgent && line != nil && line.readers.lately() >= crowdLine {
+			return line.enter(ctx, *h)
+		}
 		return nil
 	}
 	b, now := a.budget, time.Now()
@@ -301,17 +307,28 @@ func (a *account) pace(ctx context.Context, h header) error {
 		}
 		b.savers[0] = saver{a, now}
 	}
-	var wait time.Duration
-	if a.readsInSpareTime(h, now) {
-		h.priority = wire.Background
+	var work, wait time.Duration
+	queued := *h
+	if a.readsInSpareTime(*h, now) {
+		queued.priority = wire.Background
 	} else {
-		wait = a.spend(a.poolFor(h), frameWork+a.byteWork(h.message, h.bulk, h.method == wire.Write.ID, now), now)
+		work = frameWork + a.byteWork(h.message, h.bulk, h.method == wire.Write.ID, now)
+		wait = a.spend(a.poolFor(*h), work, now)
+	}
+	if wait > 0 && h.bulk > 0 {
+		a.unread += h.bulk
+		defer func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			a.unread -= h.bulk
+		}()
 	}
 	b.mu.Unlock()
-	if wait > 0 && wire.Sleep(ctx, wait) != nil {
-		return ctx.Err()
+	var err error
+	if h.spare, err = a.await(ctx, a.poolFor(*h), work, wait); err != nil {
+		return err
 	}
-	return b.background.enter(ctx, h)
+	return b.background.enter(ctx, queued)
 }
 
 // readsInSpareTime reports whether a frame is a step of a path that the account cannot afford. Many mounts may share an
@@ -327,7 +344,7 @@ func (a *account) readsInSpareTime(h header, now time.Time) bool {
 // connection: nothing less frees a call whose client has stopped sending or reading.
 func (a *account) admit(h header, end func()) *bill {
 	request := h.message + wire.BufferSize(h.bulk)
-	b := &bill{account: a, pool: a.poolFor(h), forReply: callMemory, end: end}
+	b := &bill{account: a, pool: a.poolFor(h), forReply: callMemory, end: end, spare: h.spare}
 	if h.lane == wire.Bulk {
 		b.forReply = max(callMemory, bulkCallMemory-request)
 	}
@@ -368,30 +385,43 @@ func (b *bill) Transfer(to credential.Holder, origin []byte, inner wire.Request,
 // Charge implements wire.Meter. It makes the call wait for its turn. Otherwise many small
 // frames that stand for much work would all be under way before the first was paid for.
 func (b *bill) Charge(ctx context.Context, cost wire.Cost) error {
-	wait, err := b.add(cost)
-	if err == nil && wait > 0 && wire.Sleep(ctx, wait) != nil {
+	work, wait, err := b.add(cost)
+	if wait <= 0 {
+		return err
+	}
+	turn, err := b.account.await(ctx, b.pool, work, wait)
+	if err != nil {
 		// The caller will try again, and would never catch up if it paid for every try.
 		// File data comes back at its lowest price, so cancelling earns nothing.
-		_, _ = b.add(wire.Cost{Work: -cost.Work - time.Duration(cost.Bulk>>maxHalvings)*bulkByteWork/burstDiscount})
+		_, _, _ = b.add(wire.Cost{Work: -cost.Work - time.Duration(cost.Bulk>>maxHalvings)*bulkByteWork/burstDiscount})
 		return wire.ErrOverloaded
 	}
-	return err
+	if turn != nil {
+		b.account.budget.mu.Lock()
+		defer b.account.budget.mu.Unlock()
+		b.spare = turn
+	}
+	return nil
 }
 
-// add returns how long the call should wait. Only clients pay for more than a request's bytes.
-func (b *bill) add(cost wire.Cost) (wait time.Duration, err error) {
+// add returns what it has charged, and how long the call should wait. Only clients pay for more than a request's bytes.
+func (b *bill) add(cost wire.Cost) (work, wait time.Duration, err error) {
 	if b.pool < clientCalls {
-		return 0, nil
+		return 0, 0, nil
 	}
 	a := b.account
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
 	if cost.Memory > 0 && !a.take(b.pool, cost.Memory, underWay) {
-		return 0, wire.ErrOverloaded
+		return 0, 0, wire.ErrOverloaded
 	}
 	b.held += cost.Memory
+	if b.spare != nil {
+		return 0, 0, nil
+	}
 	now := time.Now()
-	return a.spend(b.pool, cost.Work+a.byteWork(0, cost.Bulk, cost.Forwarded, now), now), nil
+	work = cost.Work + a.byteWork(0, cost.Bulk, cost.Forwarded, now)
+	return work, a.spend(b.pool, work, now), nil
 }
 
 // chargeReply returns the reply, or lets go of it and returns a failure if there is no room
@@ -401,8 +431,8 @@ func (b *bill) chargeReply(reply wire.Reply) wire.Reply {
 	if reply.Failed {
 		work += failureWork
 	}
-	_, _ = b.add(wire.Cost{Work: work}) // The account's next frame waits for this.
-	if _, err := b.add(wire.Cost{Memory: max(len(reply.Message)+cap(reply.Bulk)-b.forReply, 0)}); err != nil {
+	_, _, _ = b.add(wire.Cost{Work: work}) // The account's next frame waits for this.
+	if _, _, err := b.add(wire.Cost{Memory: max(len(reply.Message)+cap(reply.Bulk)-b.forReply, 0)}); err != nil {
 		recycle(reply)
 		return wire.Failed(err)
 	}

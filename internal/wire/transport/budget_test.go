@@ -140,7 +140,7 @@ func TestAGreedyClientIsPacedOnlyWhileOthersSave(t *testing.T) {
 		took := func(a *account, method uint16) time.Duration {
 			began := time.Now()
 			for range time.Second / frameWork {
-				_ = a.pace(context.Background(), header{method: method})
+				_ = a.pace(context.Background(), &header{method: method})
 			}
 			return time.Since(began)
 		}
@@ -148,13 +148,13 @@ func TestAGreedyClientIsPacedOnlyWhileOthersSave(t *testing.T) {
 		if d := took(greedy, commit); d != 0 {
 			t.Errorf("alone, it waited for %v", d)
 		}
-		_ = sibling.pace(t.Context(), header{method: commit})
+		_ = sibling.pace(t.Context(), &header{method: commit})
 		if d := took(greedy, commit); d < 3*time.Second || d > 4*time.Second {
 			t.Errorf("beside a save, it waited for %v", d)
 		}
 		began := time.Now()
-		_ = greedy.pace(t.Context(), header{method: wire.Heartbeat.ID})
-		_ = sibling.pace(t.Context(), header{method: commit})
+		_ = greedy.pace(t.Context(), &header{method: wire.Heartbeat.ID})
+		_ = sibling.pace(t.Context(), &header{method: commit})
 		administrator := b.open(credential.Holder{Serial: 2, Role: credential.Administrator}, machine(0))
 		if took(administrator, wire.Stat.ID); time.Since(began) != 0 {
 			t.Error("a heartbeat, another machine or an administrator had to wait")
@@ -182,9 +182,9 @@ func TestAPacedLookupByPathEndsWithinTwentySeconds(t *testing.T) {
 		var b budget
 		mounts, saver, began := b.open(render(1), machine(0)), b.open(render(1), machine(1)), time.Now()
 		for range steps {
-			_ = saver.pace(t.Context(), header{method: wire.Commit.ID})
+			_ = saver.pace(t.Context(), &header{method: wire.Commit.ID})
 			for range others + 1 {
-				_ = mounts.pace(t.Context(), header{method: wire.Lookup.ID})
+				_ = mounts.pace(t.Context(), &header{method: wire.Lookup.ID})
 			}
 		}
 		if took := time.Since(began); took > 20*time.Second {
@@ -196,7 +196,7 @@ func TestAPacedLookupByPathEndsWithinTwentySeconds(t *testing.T) {
 func TestCallsThatStandForMuchWorkStartOneAfterAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b budget
-		_ = b.open(render(1), machine(0)).pace(t.Context(), header{method: wire.Commit.ID})
+		_ = b.open(render(1), machine(0)).pace(t.Context(), &header{method: wire.Commit.ID})
 		greedy, began, dear := b.open(render(2), machine(1)), time.Now(), wire.Cost{Work: time.Second}
 		if err := greedy.admit(header{}, stay).Charge(t.Context(), dear); err != nil || time.Since(began) != 0 {
 			t.Errorf("the first call got %v after %v", err, time.Since(began))
@@ -219,8 +219,8 @@ func TestAFrameGoesAtTheSpeedOfTheLinkAndAStreamIsPaced(t *testing.T) {
 		send := func(mebibytes int) time.Duration {
 			began := time.Now()
 			for range mebibytes {
-				_ = other.pace(t.Context(), header{method: wire.Commit.ID})
-				_ = node.pace(t.Context(), header{method: wire.Write.ID, lane: wire.Bulk, bulk: 1 << 20})
+				_ = other.pace(t.Context(), &header{method: wire.Commit.ID})
+				_ = node.pace(t.Context(), &header{method: wire.Write.ID, lane: wire.Bulk, bulk: 1 << 20})
 			}
 			return time.Since(began)
 		}

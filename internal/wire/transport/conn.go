@@ -63,6 +63,8 @@ type header struct {
 	method        uint16
 	call, cluster uint64
 	message, bulk int // Lengths.
+
+	spare *spareTurn // In which the server reads the frame. It is not sent.
 }
 
 func (h header) encode(to []byte) []byte {

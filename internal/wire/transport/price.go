@@ -48,6 +48,7 @@ func (b *bill) Writing(bytes int) (done func(written bool)) {
 	return func(written bool) {
 		budget.mu.Lock()
 		defer budget.mu.Unlock()
+		budget.spare.noteWritten()
 		if budget.price.queued -= bytes; written { // A refusal is quick on any disk.
 			budget.price.written(bytes, time.Since(began))
 		}

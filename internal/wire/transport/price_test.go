@@ -19,9 +19,9 @@ func TestAStreamIsPacedOnlyWhileTheDiskIsBehind(t *testing.T) {
 			for range mebibytes {
 				arrived := time.After(850 * time.Microsecond)
 				if time.Since(b.savers[0].at) > time.Second || !node.othersSave(time.Now()) {
-					_ = saver.pace(t.Context(), header{method: wire.Commit.ID})
+					_ = saver.pace(t.Context(), &header{method: wire.Commit.ID})
 				}
-				_ = node.pace(t.Context(), h)
+				_ = node.pace(t.Context(), &h)
 				<-arrived
 				wait := max(time.Until(diskFree), 0) + diskTime
 				diskFree, longest = time.Now().Add(wait), max(longest, wait)

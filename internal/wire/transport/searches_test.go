@@ -44,7 +44,7 @@ func TestLongReadsGetAnAccountsShareOfTimeWhileOthersSave(t *testing.T) {
 			}
 			for ; saving && ctx.Err() == nil; time.Sleep(time.Second) {
 				began := time.Now()
-				_, _ = saver.pace(ctx, header{method: wire.Commit.ID}), lister.pace(ctx, header{method: wire.Attend.ID})
+				_, _ = saver.pace(ctx, &header{method: wire.Commit.ID}), lister.pace(ctx, &header{method: wire.Attend.ID})
 				if time.Since(began) > 0 {
 					t.Errorf("a poll has waited for %v", time.Since(began))
 				}

@@ -36,6 +36,7 @@ type server struct {
 
 	callers    atomic.Int64
 	maxCallers int64 // Of all roles together. 0 is no bound.
+	latecomers latecomers
 
 	complained atomic.Pointer[time.Time]
 }
@@ -72,6 +73,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		return handler(ctx, request)
 	}}
 	s.desks, s.budget.background = newDesks(), newBackgroundLine()
+	s.budget.spare.turns = make(chan struct{}, spareTurns)
 	s.running.Go(func() {
 		defer idle.Close()
 		s.budget.background.run(ctx, idle.await)
@@ -79,7 +81,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 	s.shareDescriptors(lobby.Descriptors())
 	s.anteroom = newAnteroom(s.lobby.Size, s.desks)
 	s.running.Go(func() {
-		for backoff := (wire.Backoff{}); ; s.desks.queue() {
+		for backoff := (wire.Backoff{}); ; s.awaitDesk() {
 			if socket, err := listener.Accept(); err == nil {
 				pause := s.lobby.Enter(socket)
 				s.running.Go(func() { s.serve(socket) })
@@ -98,12 +100,15 @@ type caller struct {
 	*conn
 	ctx     context.Context // Ends with the connection.
 	end     func()          // Ends it.
+	settle  func()          // Keeps it from being ended to make room.
 	account *account
 
 	// Only the goroutine that reads uses these.
 	counted     int64 // See headcount.add.
 	passes      int   // See longWait.
 	waitedUntil time.Time
+	waited      time.Duration // See backlogWait.
+	backlog     int           // So many more bytes need no turn.
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc // Of those that are running.
@@ -121,6 +126,7 @@ func (s *server) serve(socket net.Conn) {
 	}
 	defer s.callers.Add(-1)
 	if s.callers.Add(1) > s.maxCallers && s.maxCallers > 0 {
+		s.budget.background.behind.note()
 		s.warn("a caller is turned away, since this node has too many connections: raise the limit on open files",
 			"peer", socket.RemoteAddr(), "limit", lobby.Descriptors())
 		return
@@ -136,6 +142,8 @@ func (s *server) serve(socket net.Conn) {
 	c := &caller{conn: conn, ctx: wire.WithOrigin(wire.WithCaller(ctx, holder), account.address), account: account, calls: map[uint64]context.CancelFunc{}}
 	c.end = func() { end(wire.ErrOverloaded) }
 	defer account.seat(c.end)()
+	c.settle = s.seat(account, c.end)
+	defer c.settle()
 	defer c.close()
 	defer end(nil)
 
@@ -169,15 +177,17 @@ func linger(socket net.Conn) {
 // receive reads the rest of a frame, and sets a worker to answer it. A memo or a
 // brief call is handled on the spot.
 func (s *server) receive(c *caller, h header) error {
-	if err := c.awaitTurn(h); err != nil {
+	if err := c.awaitTurn(&h); err != nil {
 		return err
 	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
 		c.cancel(h.call)
+		h.spare.end()
 		return nil
 	}
 	memo := h.kind == kindMemo && h.bulk == 0
 	if memo && c.account.calls == serverCalls { // Raft must get through a full pool.
+		c.settle()
 		return s.receiveMemo(c, h, nil)
 	}
 	if !memo && h.kind != kindRequest {

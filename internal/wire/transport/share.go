@@ -1,6 +1,9 @@
 package transport
 
-import "container/list"
+import (
+	"container/list"
+	"sync"
+)
 
 // Thousands of machines may share a credential, and one of them can have as many addresses as it likes.
 // So a limit for each address does not keep it from taking the credential's whole share of a pool. Hence three rules:
@@ -25,7 +28,7 @@ type share struct {
 	leaving    [pools]int // How much of that has been evicted, and not yet released.
 	holders    [pools]map[*account]bool
 	accounts   int
-	latecomers list.List // The func that ends each connection that was opened beyond the first mark, the oldest first.
+	latecomers latecomers // Those that were opened beyond the first mark.
 }
 
 // holding is what one account has of one pool. budget.mu guards it.
@@ -104,14 +107,27 @@ func (a *account) seat(end func()) (leave func()) {
 	if a.calls != clientCalls || s.held[clientConnections] <= first {
 		return func() {}
 	}
-	if oldest := s.latecomers.Front(); oldest != nil && s.held[clientConnections] > second {
-		s.latecomers.Remove(oldest).(func())()
+	return s.latecomers.join(end, s.held[clientConnections] > second)
+}
+
+// latecomers are the connections that take turns.
+type latecomers struct {
+	mu   sync.Mutex
+	ends list.List // The func that ends each, the oldest first.
+}
+
+// join adds one, which may take the place of the oldest.
+func (l *latecomers) join(end func(), displace bool) (leave func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if oldest := l.ends.Front(); oldest != nil && displace {
+		l.ends.Remove(oldest).(func())()
 	}
-	place := s.latecomers.PushBack(end)
+	place := l.ends.PushBack(end)
 	return func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		s.latecomers.Remove(place)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.ends.Remove(place)
 	}
 }
 
@@ -163,6 +179,7 @@ type bill struct {
 	end     func()
 	place   *list.Element // In the holding's list.
 	leaving int           // What it held when it was evicted.
+	spare   *spareTurn    // With one, the call pays for no time.
 }
 
 // enter charges a new bill, and reports whether there was room. It needs budget.mu held.
@@ -187,4 +204,5 @@ func (b *bill) release() {
 	b.account.budget.mu.Lock()
 	defer b.account.budget.mu.Unlock()
 	b.leave()
+	b.spare.end()
 }

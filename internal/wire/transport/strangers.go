@@ -6,6 +6,8 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/wire/lobby"
 )
@@ -29,6 +31,24 @@ func (s *server) shareDescriptors(limit int) {
 	clients := limit*2/3 - s.lobby.Size - lobby.HTTPSize(limit)
 	// The part of the clients' pool for which there are no descriptors counts as taken.
 	s.budget.used[clientConnections] = max(0, poolSizes[clientConnections].total-clients*connectionMemory)
+}
+
+// seat is account.seat for the callers that have no share, as is true of all without TLS. So however many
+// mounts have come before, a server or an operator's command that dials gets its calls through.
+func (s *server) seat(a *account, end func()) (leave func()) {
+	spare := s.maxCallers - s.callers.Load()
+	if a.calls == clientCalls || spare >= s.maxCallers/16 || s.maxCallers == 0 {
+		return func() {}
+	}
+	return sync.OnceFunc(s.latecomers.join(end, spare < s.maxCallers/32))
+}
+
+// awaitDesk precedes each Accept.
+func (s *server) awaitDesk() {
+	began := time.Now()
+	if s.desks.queue(); time.Since(began) > slowAccept {
+		s.budget.background.behind.note()
+	}
 }
 
 // desks has a place for each handshake that is computing. They get half of the processors,

@@ -107,7 +107,7 @@ func TestCallersWithoutTLSLeaveDescriptorsForTheDisk(t *testing.T) {
 	address := freeAddress(t)
 	const descriptors = 256
 	withDescriptors(t, descriptors, func() { listen(t, address, echo) })
-	served := 0
+	var answered []net.Conn
 	for range descriptors {
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
@@ -116,6 +116,16 @@ func TestCallersWithoutTLSLeaveDescriptorsForTheDisk(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		_, err = conn.Write(append(Greeting(false), header{kind: kindRequest, call: 1}.frame(nil)...))
 		if _, unread := io.ReadFull(conn, make([]byte, len(Greeting(false))+headerSize)); err == nil && unread == nil {
+			answered = append(answered, conn)
+		}
+	}
+	if len(answered) <= descriptors*7/8 {
+		t.Errorf("only %d callers were ever answered", len(answered))
+	}
+	served := 0
+	for _, conn := range answered { // Some have had to make room for later ones.
+		_, err := conn.Write(header{kind: kindRequest, call: 2}.frame(nil))
+		if _, unread := io.ReadFull(conn, make([]byte, headerSize)); err == nil && unread == nil {
 			served++
 		}
 	}

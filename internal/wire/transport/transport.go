@@ -74,10 +74,11 @@ type Network struct {
 	onHangup   atomic.Pointer[func(address string)]
 	lookupHost func(ctx context.Context, host string) ([]string, error)
 
-	mu      sync.Mutex
-	links   map[peer]*link
-	begun   uint64             // Counts the calls.
-	lookups map[string]*lookup // By host.
+	mu        sync.Mutex
+	links     map[peer]*link
+	begun     uint64             // Counts the calls.
+	lookups   map[string]*lookup // By host.
+	overdueAt time.Time          // When a heartbeat last was, or zero if none has a connection of its own.
 }
 
 var _ interface {
@@ -86,6 +87,7 @@ var _ interface {
 	wire.Consulter
 	wire.HangupReporter
 	wire.Broadcaster
+	wire.LoadReporter
 } = (*Network)(nil)
 
 type peer struct {

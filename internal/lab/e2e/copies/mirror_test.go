@@ -168,6 +168,11 @@ func testDiverged(t *testing.T, s sites) {
 	shell(t, s.second, `[[ $(cat .snap/before-mirror-*/new) == work ]]`)
 	s.wantEqualSnapshots(t, "a", "b")
 
+	// With nothing to send.
+	shell(t, s.second, `echo idle >other`)
+	s.mirror(t, "--overwrite")
+	shell(t, s.second, `[[ ! -e other && $(cat .snap/before-mirror-*/other) == idle ]]`)
+
 	// A failover in the middle of a transfer, and a mirror that somebody starts again.
 	s.snapshot(t, "c")
 	s.crash(t, func(step string) bool { return step == "sending" })

@@ -122,6 +122,12 @@ func TestFailingOverAndBackByTheRunbook(t *testing.T) {
 
 	kill()
 	r.run("", "Failing over")
+	// What a first run has taken back does not return with a second.
+	const again = `realmfs snapshot schedule remove . standby; `
+	shell(t, r.second, again+`echo half >frame`)
+	r.run("", "Failing over")
+	shell(t, r.second, again)
+	r.run("", "Failing over")
 	shell(t, r.second, `[[ $(cat frame) == 'take 1' ]]; echo take 2 >frame`)
 	check(t, home.Up(t.Context()))
 	shell(t, r.first, `mkdir unsent`)

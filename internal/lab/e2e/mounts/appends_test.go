@@ -166,10 +166,11 @@ func TestThatReadersMappingSeesAStoreAtOnce(t *testing.T) {
 func TestAnUnseenAppendFollowsAnotherMountsGap(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	known.Bug(t, "unseen-append-after-a-truncation", func(t *testing.T) {
-		playInContainers(t, writeAfterTruncation("append", 0, 9, appendByFlag, "old\x00\x00\x00\x00\x00\x00new"))
-	})
+	plain := func(file *os.File, data []byte) error { _, err := file.WriteAt(data, 3); return err }
+	playInContainers(t, appendAfterAGap, writeAfterTruncation("no append", 0, 9, plain, "oldnew\x00\x00\x00"))
 }
+
+var appendAfterAGap = writeAfterTruncation("append", 0, 9, appendByFlag, "old\x00\x00\x00\x00\x00\x00new")
 
 func TestAMappingShowsNoStalledAppendAtAFormerEnd(t *testing.T) {
 	known.RacyBug(t, "stalled-append-shows-at-a-former-end", func(t *testing.T) {

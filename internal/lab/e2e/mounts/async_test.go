@@ -60,14 +60,16 @@ func startInContainers(t *testing.T) *local.Cluster {
 
 func testAsynchronousRead(t *testing.T, d dirs) {
 	context := setUpAIO(t)
-	write(t, d.a+"/log", "first ")
-	file := open(t, d.b+"/log", os.O_RDONLY)
-	write(t, d.a+"/log", "first second")
-	labtest.Eventually(t, 30*time.Second, func() error {
-		if got := readAsynchronously(t, context, file, 6); got != "second" {
-			return fmt.Errorf("read %q at the old end", got)
+	wantLagOfASecond(t, 30*time.Second, func(name string) func() error {
+		write(t, d.a+name, "first ")
+		file := open(t, d.b+name, os.O_RDONLY)
+		write(t, d.a+name, "first second")
+		return func() error {
+			if got := readAsynchronously(t, context, file, 6); got != "second" {
+				return fmt.Errorf("read %q at the old end", got)
+			}
+			return nil
 		}
-		return nil
 	})
 }
 

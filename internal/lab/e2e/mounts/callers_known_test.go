@@ -36,19 +36,27 @@ func testReadAboveRemoved(t *testing.T, d dirs) {
 
 func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "file-with-many-links-loses-its-path", func(t *testing.T) {
-		playAll(t, scenario{"links", func(t *testing.T, d dirs) {
-			write(t, d.a+"/program", "code")
-			program := open(t, d.a+"/program", os.O_RDONLY)
-			for i := range 20 {
-				check(t, unix.Linkat(unix.AT_FDCWD, reopen(program), unix.AT_FDCWD, fmt.Sprint(d.a, "/", i), unix.AT_SYMLINK_FOLLOW))
-			}
-			check(t, syscall.Stat(d.a+"/program", new(syscall.Stat_t)))
-			if path := pathOf(t, program); path != d.a+"/program" {
-				t.Errorf("the open file is said to be %s", path)
-			}
-		}})
-	})
+	needRoot(t)
+	needProcfs(t)
+	playAll(t, scenario{"links", testManyLinks})
+}
+
+func TestAnOpenFileWithManyLinksKeepsItsPathInAContainer(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.Bug(t, "file-with-many-links-loses-its-path", func(t *testing.T) { playInContainers(t, scenario{"links", testManyLinks}) })
+}
+
+func testManyLinks(t *testing.T, d dirs) {
+	write(t, d.a+"/program", "code")
+	program := open(t, d.a+"/program", os.O_RDONLY)
+	for i := range 20 {
+		check(t, unix.Linkat(unix.AT_FDCWD, reopen(program), unix.AT_FDCWD, fmt.Sprint(d.a, "/", i), unix.AT_SYMLINK_FOLLOW))
+	}
+	check(t, syscall.Stat(d.a+"/program", new(syscall.Stat_t)))
+	if path := pathOf(t, program); path != d.a+"/program" {
+		t.Errorf("the open file is said to be %s", path)
+	}
 }
 
 func TestAWriteByAMemberLeavesAFileSetgidWithoutAnyProcfs(t *testing.T) {
@@ -65,7 +73,7 @@ func TestNoACLIsReadAfterItsRemovalWithoutAnyProcfs(t *testing.T) {
 	needRoot(t)
 	known.RacyBug(t, "removed-acl-shows-in-a-container", func(t *testing.T) {
 		_, blind := startBlind(t)
-		testRemovedACL(t, blind, 0o600)
+		testRemovedACL(t, blind, 0o600, newOwner)
 	})
 }
 

@@ -155,3 +155,24 @@ func TestAKnownPathShowsEachChangeAtOnceWithoutLeases(t *testing.T) {
 		check(t, os.Rename(d.a+"/shot", d.a+"/old"+content))
 	}
 }
+
+func TestTheTopAndRootsDescriptorsMeetANewModeAtOnceWithLeases(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	d := withLeases(t, true)
+	write(t, d.a+"/tool", "")
+	top, tool := int(open(t, d.b, unix.O_PATH).Fd()), int(open(t, d.b+"/tool", unix.O_PATH).Fd())
+	for _, mode := range []os.FileMode{0o755, 0o600, 0o755, 0o600} {
+		check(t, errors.Join(os.Chmod(d.a, mode), os.Chmod(d.a+"/tool", mode)))
+		const flags = unix.AT_EMPTY_PATH | unix.AT_EACCESS
+		results := map[string]error{"root's descriptor": unix.Faccessat2(tool, "", unix.X_OK, flags)}
+		inBriefThread(func() {
+			results["the top"] = errors.Join(unix.Setfsuid(1001), unix.Faccessat2(top, "", unix.X_OK, flags))
+		})
+		for what, err := range results {
+			if mode == 0o755 && err != nil || mode == 0o600 && !errors.Is(err, unix.EACCES) {
+				t.Errorf("with the mode %o, %s gave %v", mode, what, err)
+			}
+		}
+	}
+}

@@ -79,10 +79,17 @@ func TestMappedPagesHaveTheirLeaseAfterARemount(t *testing.T) {
 
 // It runs alone, since a fault that waits stops this process's collector.
 func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
+	memory, theirs := storeToAPageThatWasOnlyRead(t)
+	wantErrno(t, unix.Msync(memory, unix.MS_SYNC), syscall.EIO)
+	wantFile(t, theirs, "BB2")
+}
+
+// storeToAPageThatWasOnlyRead makes a mapping writable after a load, beside a paused mount that has changed the page.
+func storeToAPageThatWasOnlyRead(t *testing.T) (_ []byte, onOtherMount string) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	mine, theirs := cluster.MountPath(0)+"/record", cluster.MountPath(1)+"/record"
 	write(t, mine, "AA1")
-	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
+	memory, other := mapToRead(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
 	writeAt(t, other, 0, "AA1")                        // It has room at the stores from now on.
 	for _, store := range cluster.Nodes(local.Store) { // So that the write is not committed before the pause.
 		check(t, cluster.Pause(store))
@@ -97,23 +104,30 @@ func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
 	if took := time.Since(began); took > 20*time.Second {
 		t.Errorf("the load took %v", took)
 	}
+	check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
 	copy(memory, "AA3")
 	check(t, errors.Join(cluster.Resume(secondMount), other.Close()))
-	wantErrno(t, unix.Msync(memory, unix.MS_SYNC), syscall.EIO)
-	wantFile(t, theirs, "BB2")
+	return memory, theirs
 }
 
 // A mapped write that waits for the lease in its fault, and not in its write-back, holds up no other change.
 func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	store := func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }
+	lock := func(t *testing.T, file *os.File, memory []byte) {
+		check(t, unix.Mprotect(memory, unix.PROT_READ))
+		wantLoad(t, memory, 0, '.')
+		check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
+		check(t, byFlock(unix.LOCK_EX)(open(t, file.Name()+".lock", os.O_CREATE|os.O_RDWR)))
+	}
 	for name, c := range map[string]struct {
 		early, late func(*testing.T, *os.File, []byte)
+		begin       func(*testing.T, []byte, byte) <-chan error
 	}{
-		"by an earlier mapped write": {early: func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }},
-		"by a lock": {late: func(t *testing.T, file *os.File, memory []byte) {
-			wantLoad(t, memory, 0, '.')
-			check(t, byFlock(unix.LOCK_EX)(open(t, file.Name()+".lock", os.O_CREATE|os.O_RDWR)))
-		}},
+		"by an earlier mapped write": {early: store, begin: beginStore},
+		"by that alone":              {early: store, begin: beginLateStore},
+		"by a lock":                  {late: lock, begin: beginStore},
+		"by a lock alone":            {late: lock, begin: beginLateStore},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mine, theirs := cluster.MountPath(0)+"/"+name, cluster.MountPath(1)+"/"+name
@@ -130,7 +144,7 @@ func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 			if c.late != nil {
 				c.late(t, file, memory)
 			}
-			stored := beginStore(t, memory, 'c')
+			stored := c.begin(t, memory, 'c')
 			select {
 			case <-stored:
 				t.Fatal("a mapped write has been accepted without the lease")
@@ -165,6 +179,13 @@ func TestAPageFaultThatWaitsHoldsUpNoReaderAndNoOtherSave(t *testing.T) {
 	})
 	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
 	wantFile(t, cluster.MountPath(1)+"/g", "cb")
+}
+
+// storeWithoutLease sets the first byte of a read-only mapping, which gets its page beside a silent holder.
+func storeWithoutLease(t *testing.T, memory []byte, value byte) {
+	_, err := load(memory, 0)
+	check(t, errors.Join(err, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE)))
+	memory[0] = value
 }
 
 // beginStore has the kernel set a mapping's first byte. A fault in this process's own code would hold up its collector.
@@ -267,6 +288,10 @@ func TestAPauseOfAnotherMapperCostsNoMappedWrite(t *testing.T) {
 	testStoreBesidePausedWriter(t, os.O_RDWR)
 }
 
+func TestAPauseOfAPlainWriterCostsNoMappedWrite(t *testing.T) {
+	testStoreBesidePausedWriter(t, os.O_WRONLY)
+}
+
 func testStoreBesidePausedWriter(t *testing.T, flags int) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	mine, theirs := cluster.MountPath(0)+"/slots", cluster.MountPath(1)+"/slots"
@@ -282,4 +307,142 @@ func testStoreBesidePausedWriter(t *testing.T, flags int) {
 	time.Sleep(5 * time.Second) // A reader would have its page by now.
 	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
 	wantFile(t, theirs, "ab")
+}
+
+func TestAnotherProgramsLoadCostsNoMappedWrite(t *testing.T) {
+	labtest.NeedTool(t, "python3")
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine, theirs := cluster.MountPath(0)+"/slots", cluster.MountPath(1)+"/slots"
+	write(t, mine, "..")
+	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
+	viewer := exec.Command("python3", "-uc", `import mmap, os, sys
+view = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print(); sys.stdin.read(); view[0]`, mine)
+	order, orderErr := viewer.StdinPipe()
+	answer, answerErr := viewer.StdoutPipe()
+	check(t, errors.Join(orderErr, answerErr, viewer.Start()))
+	_, err := answer.Read(make([]byte, 1))
+	writeAt(t, other, 1, "?")
+	check(t, errors.Join(err, cluster.Pause(secondMount), order.Close()))
+	time.Sleep(5 * time.Second) // The viewer would have its page by now, if it were alone.
+	stored := beginStore(t, memory, 'a')
+	check(t, cluster.Resume(secondMount))
+	writeAt(t, other, 1, "b")
+	check(t, errors.Join(<-stored, viewer.Wait(), other.Close(), unix.Msync(memory, unix.MS_SYNC)))
+	wantFile(t, theirs, "ab")
+}
+
+func TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	top := cluster.MountPath(0)
+	write(t, top+"/frame", "..")
+	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
+	writeAt(t, open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY), 1, ".")
+	check(t, cluster.Pause(secondMount))
+	defer cluster.Resume(secondMount)
+	select {
+	case <-beginStore(t, memory, 'x'):
+	case <-time.After(10 * time.Second):
+	}
+	within(t, 5*time.Second, "a change", func() error { return os.Mkdir(top+"/done", 0o755) })
+}
+
+func TestANewReaderOfAMappedFileWaitsForNoUnreachableWriter(t *testing.T) {
+	needDirectReads(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine := cluster.MountPath(0) + "/f"
+	write(t, mine, "..")
+	mapShared(t, open(t, mine, os.O_RDWR), page)[0] = 'a'
+	writeAt(t, open(t, cluster.MountPath(1)+"/f", os.O_WRONLY), 1, "b")
+	check(t, cluster.Pause(secondMount))
+	defer cluster.Resume(secondMount)
+	within(t, 20*time.Second, "the read", func() error { _, err := os.ReadFile(mine); return err })
+}
+
+func needDirectReads(t *testing.T) {
+	if isLinuxBefore(t, 6, 6) {
+		t.Skip("this kernel reads through its cache, as TestCachedReadsOfShrinkingFiles does")
+	}
+}
+
+// Each mount's write keeps the lease that a page fault on the other awaits, but neither write needs that page.
+func TestCrossedPlainWritesCostNoBystanderItsMappedWrite(t *testing.T) {
+	needProcfs(t)
+	playAll(t, scenario{"stalled", func(t *testing.T, d dirs) { testCrossedPlainWrites(t, d, time.Second) }},
+		scenario{"for long, with many mappings", func(t *testing.T, d dirs) {
+			for range 10000 {
+				memory, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_ANONYMOUS)
+				check(t, err)
+				defer unix.Munmap(memory)
+			}
+			testCrossedPlainWrites(t, d, 2500*time.Millisecond)
+		}})
+}
+
+func testCrossedPlainWrites(t *testing.T, d dirs, stall time.Duration) {
+	write(t, d.a+"/f", "..")
+	write(t, d.b+"/g", "..")
+	f, g := mapShared(t, open(t, d.a+"/f", os.O_RDWR), page), mapShared(t, open(t, d.b+"/g", os.O_RDWR), page)
+	duringAWrite := func(path string, meanwhile func()) {
+		file := open(t, path, os.O_WRONLY)
+		source, play := stallingWrite(t)
+		play(func() error { _, err := file.WriteAt(source, 1); return err }, func() error { meanwhile(); return nil })
+	}
+	var first, second <-chan error
+	duringAWrite(d.a+"/g", func() {
+		duringAWrite(d.b+"/f", func() {
+			first, second = beginStore(t, f, 'a'), beginStore(t, g, 'b')
+			time.Sleep(stall) // A ring would have been found by now.
+		})
+	})
+	check(t, errors.Join(<-first, <-second, unix.Msync(f, unix.MS_SYNC), unix.Msync(g, unix.MS_SYNC)))
+	wantAt(t, open(t, d.b+"/f", os.O_RDONLY), 0, "ax")
+	wantAt(t, open(t, d.a+"/g", os.O_RDONLY), 0, "bx")
+}
+
+// besideAPausedWriter returns the top of a mount, whose file "cache" has 128 MiB.
+func besideAPausedWriter(t *testing.T) (top string, resume func()) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	theirs := cluster.MountPath(1) + "/cache"
+	write(t, theirs, "")
+	check(t, os.Truncate(theirs, 128<<20))
+	writeAt(t, open(t, theirs, os.O_WRONLY), 0, "b")
+	check(t, cluster.Pause(secondMount))
+	return cluster.MountPath(0), func() { check(t, cluster.Resume(secondMount)) }
+}
+
+func TestAPrefetchThatWaitsForAnUnreachableWriterHoldsUpNoOtherFile(t *testing.T) {
+	top, resume := besideAPausedWriter(t)
+	defer resume()
+	write(t, top+"/other", ".")
+	cache, other := open(t, top+"/cache", os.O_RDWR), mapShared(t, open(t, top+"/other", os.O_RDWR), page)
+	mapShared(t, cache, page)
+	other[0] = 'x'
+	within(t, 20*time.Second, "a prefetch and another file's msync", func() (err error) {
+		for at := int64(0); at < 128<<20 && err == nil; at += 256 << 10 {
+			err = unix.Fadvise(int(cache.Fd()), at, 4*page, unix.FADV_WILLNEED)
+		}
+		return errors.Join(err, unix.Msync(other, unix.MS_SYNC))
+	})
+}
+
+// beginLoad is beginStore's counterpart.
+func beginLoad(t *testing.T, memory []byte) <-chan error {
+	sink, loaded := open(t, t.TempDir()+"/sink", os.O_CREATE|os.O_WRONLY), make(chan error, 1)
+	go func() {
+		_, err := sink.Write(memory[:1])
+		loaded <- err
+	}()
+	return loaded
+}
+
+// beginLateStore is beginStore for a mapping that is writable only once its page has come in.
+func beginLateStore(t *testing.T, memory []byte, value byte) <-chan error {
+	check(t, unix.Mprotect(memory, unix.PROT_READ))
+	loaded, stored := beginLoad(t, memory), make(chan error, 1)
+	go func() {
+		err := errors.Join(<-loaded, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
+		stored <- errors.Join(err, <-beginStore(t, memory, value))
+	}()
+	return stored
 }

@@ -144,11 +144,11 @@ func TestAChangeWaitsForAMappedFilesOtherWriterAndASnapshotDoesNot(t *testing.T)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 3})
 	top, third := cluster.MountPath(0), cluster.MountPath(2)
 	write(t, top+"/frame", "..")
-	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
+	memory := mapToRead(t, open(t, top+"/frame", os.O_RDWR), page)
 	writeAt(t, open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY), 1, ".")
 	check(t, cluster.Pause(secondMount))
 	defer cluster.Resume(secondMount)
-	memory[0] = 'x'
+	storeWithoutLease(t, memory, 'x')
 	within(t, 20*time.Second, "a snapshot", func() error { return os.Mkdir(top+"/.snap/own", 0o755) })
 	together(t, func() error { return os.Mkdir(top+"/done", 0o755) }, func() error {
 		time.Sleep(time.Second) // If the change has not got far enough by then, the test only shows less.

@@ -21,6 +21,10 @@ func TestATruncationFollowsMappedWritesToItsOwnFile(t *testing.T) {
 		scenario{"under O_SYNC", func(t *testing.T, d dirs) { testTruncationsBesideCommits(t, d, os.O_RDWR|os.O_SYNC) }})
 }
 
+func TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile(t *testing.T) {
+	playInContainers(t, scenario{"truncate", testTruncationByPath})
+}
+
 func testTruncationByPath(t *testing.T, d dirs) {
 	write(t, d.a+"/frame", string(make([]byte, 3*page)))
 	storeAndTruncate(t, d)

@@ -56,11 +56,11 @@ func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
 			check(t, os.Mkdir(shot, 0o755))
 			write(t, shot+"/busy", "")
 			write(t, shot+"/frame", "..")
-			memory := mapShared(t, open(t, shot+"/frame", os.O_RDWR), page)
+			memory := mapToRead(t, open(t, shot+"/frame", os.O_RDWR), page)
 			other := open(t, cluster.MountPath(1)+"/"+name+"/frame", os.O_WRONLY)
 			writeAt(t, other, 1, ".")
 			check(t, cluster.Pause(secondMount))
-			memory[0] = 'x'
+			storeWithoutLease(t, memory, 'x')
 			together(t, func() error { return change(shot) }, func() error {
 				time.Sleep(500 * time.Millisecond) // If the change does not wait by then, the test only shows less.
 				began := time.Now()
@@ -104,7 +104,7 @@ func TestAWriteThatHasBegunWaitsForNoLaterMappedWrite(t *testing.T) {
 			d := dirs{top + "/" + name, cluster.MountPath(1) + "/" + name}
 			check(t, os.Mkdir(d.a, 0o755))
 			write(t, d.a+"/mapped", "..")
-			memory, frame := mapShared(t, open(t, d.a+"/mapped", os.O_RDWR), page), open(t, d.a+"/frame", os.O_CREATE|os.O_WRONLY)
+			memory, frame := mapToRead(t, open(t, d.a+"/mapped", os.O_RDWR), page), open(t, d.a+"/frame", os.O_CREATE|os.O_WRONLY)
 			wantLoad(t, memory, 0, '.')
 			writeAt(t, open(t, d.b+"/mapped", os.O_WRONLY), 1, ".")
 			source, play := stallingWrite(t)
@@ -115,7 +115,7 @@ func TestAWriteThatHasBegunWaitsForNoLaterMappedWrite(t *testing.T) {
 				_, err := frame.Write(source)
 				return err
 			}, func() error {
-				memory[0] = 'x'
+				storeWithoutLease(t, memory, 'x')
 				return nil
 			})
 			if took := time.Since(began); took > 20*time.Second {

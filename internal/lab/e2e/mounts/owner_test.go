@@ -42,12 +42,20 @@ func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
 		log := open(t, d.b+"/log", os.O_CREATE|os.O_WRONLY)
 		check(t, os.Chown(d.a+"/log", newOwner, newOwner))
 		for _, fd := range []int{giveAway(t, d, "/file"), giveAway(t, d, "/dir"), int(log.Fd())} {
-			labtest.Eventually(t, 20*time.Second, func() (err error) {
-				inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(fd, 0o700)) })
-				return err
-			})
+			labtest.Eventually(t, 20*time.Second, chmodAsNewOwner(fd))
 		}
+		wantLagOfASecond(t, 20*time.Second, func(name string) func() error {
+			write(t, d.a+name, "")
+			return chmodAsNewOwner(giveAway(t, d, name))
+		})
 	}})
+}
+
+func chmodAsNewOwner(fd int) func() error {
+	return func() (err error) {
+		inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(fd, 0o700)) })
+		return err
+	}
 }
 
 // Go ends a process that has 10,000 threads. All open files are polled at once.

@@ -69,12 +69,6 @@ func cat(path string) ([]byte, error) {
 	return data[:n], err
 }
 
-func needDirectReads(t *testing.T) {
-	if isLinuxBefore(t, 6, 6) {
-		t.Skip("this kernel reads through its cache, as TestCachedReadsOfShrinkingFiles does")
-	}
-}
-
 func testMappingAGrowingFile(t *testing.T, d dirs) {
 	write(t, d.a+"/cache", "x")
 	writer, piece := open(t, d.a+"/cache", os.O_WRONLY|os.O_APPEND|os.O_SYNC), bytes.Repeat([]byte("x"), 2500)

@@ -1,6 +1,7 @@
 package mounts
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -61,4 +62,60 @@ func TestATaskFailsThatWritesFromBelowAMovedLiveDirectory(t *testing.T) {
 	}}
 	t.Run("on the host", func(t *testing.T) { playAll(t, test) })
 	t.Run("in a container", func(t *testing.T) { playInContainers(t, test) })
+}
+
+func TestATaskInARenamedLiveDirectoryTakesNoNameFromOthers(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needProcfs(t)
+	playAll(t, scenario{"rename", func(t *testing.T, d dirs) {
+		check(t, os.Mkdir(d.a+"/render", 0o755))
+		write(t, d.a+"/render/log", "")
+		task := startIn(t, d.a+"/render")
+		check(t, os.Rename(d.a+"/render", d.a+"/v1"))
+		log := open(t, d.a+"/v1/log", os.O_RDONLY)
+		task.do("cat log || printf refused", "refused")
+		task.finish(125, "was moved")
+		if path := pathOf(t, log); path != log.Name() {
+			t.Errorf("outside the task, the open file is said to be %s", path)
+		}
+	}})
+}
+
+func TestATaskFailsThatWritesItsOpenFrameInAReplacedLiveDirectory(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	test := scenario{"replace", func(t *testing.T, d dirs) {
+		check(t, os.MkdirAll(d.a+"/out/beauty", 0o755))
+		write(t, d.a+"/out/beauty/old", "")
+		writer, changer := startIn(t, d.a+"/out"), startIn(t, d.a+"/out")
+		writer.do("exec 3>frame", "")
+		changer.do("cd beauty", "")
+		labtest.Shell(t, d.b, "mv out v1; mkdir out")
+		writer.do("echo pixels >&3", "")
+		writer.finish(125, "was moved")
+		changer.do("chmod 600 old", "")
+		changer.finish(125, "was moved")
+	}}
+	playAll(t, test)
+	playInContainers(t, test)
+}
+
+func TestADirectoryThatComesBackHasItsLocksAndItsPath(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needProcfs(t)
+	labtest.NeedTool(t, "flock")
+	playAll(t, scenario{"return", func(t *testing.T, d dirs) {
+		render := d.a + "/shot/render"
+		check(t, os.MkdirAll(render, 0o755))
+		task := startIn(t, render)
+		task.do("exec 3<.; flock 3", "")
+		labtest.Shell(t, d.b, fmt.Sprintf(`mv shot oops; [[ ! -e %[1]s ]]; mv oops shot
+			mv shot/render oops; mkdir shot/render; ls %[1]s; mv -T oops shot/render; flock -n -E 0 %[1]s false`, render))
+		task.do(fmt.Sprint(labtest.Binary(t), " pin --live ", render, " -- printf nested"), "nested")
+		labtest.Shell(t, d.b, fmt.Sprintf(`mv shot/render oops; [[ ! -e %s ]]; mv oops shot/render`, render))
+		task.do(fmt.Sprint(labtest.Binary(t), " pin --live ", render, " -- printf nested"), "nested")
+		task.finish(0, "")
+	}})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -54,14 +56,18 @@ func resetBlind(t *testing.T, cluster *local.Cluster, proc string) *os.File {
 	dir := cluster.MountPath(0)
 	held := open(t, dir+"/pid", os.O_RDONLY)
 	check(t, errors.Join(os.Remove(proc), unix.Flock(int(held.Fd()), unix.LOCK_EX)))
+	fenceAndReset(t, cluster)
+	return held
+}
+
+func fenceAndReset(t *testing.T, cluster *local.Cluster) {
 	fenceAll(t, cluster)
 	labtest.Eventually(t, time.Minute, func() error {
-		if heldUpBy, err := control.Reset(dir); len(heldUpBy) == 0 {
+		if heldUpBy, err := control.Reset(cluster.MountPath(0)); len(heldUpBy) == 0 {
 			return errors.Join(errors.New("it is not stuck"), err)
 		}
 		return nil
 	})
-	return held
 }
 
 func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
@@ -74,6 +80,42 @@ func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
 	wantErrno(t, os.Mkdir(dir+"/unlocked", 0o755), syscall.EIO)
 	_ = held.Close() // It reports the loss.
 	wantChanges(t, dir)
+}
+
+func TestAResetLetsNoProgramGoOnWhoseMappingKeptItsLock(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	write(t, dir+"/db", "x")
+	file := open(t, dir+"/db", os.O_RDONLY)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ, syscall.MAP_SHARED)
+	check(t, errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_EX), file.Close()))
+	reader := exec.CommandContext(t.Context(), "sleep", "300")
+	reader.ExtraFiles = []*os.File{open(t, dir+"/db", os.O_RDONLY)}
+	check(t, errors.Join(reader.Start(), reader.ExtraFiles[0].Close()))
+	defer func() { _, _ = reader.Process.Kill(), reader.Wait() }()
+	fenceAndReset(t, cluster)
+	err = os.Mkdir(dir+"/unlocked", 0o755)
+	check(t, syscall.Munmap(mapping))
+	wantErrno(t, err, syscall.EIO)
+	wantChanges(t, dir)
+}
+
+func TestAKilledUnseenCallerEndsDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.RacyBug(t, "mount-container-killed-caller-hangs", func(t *testing.T) {
+		cluster, _ := startWithHostProc(t)
+		meta := local.Node{Kind: local.Meta}
+		check(t, cluster.Pause(meta))
+		defer func() { check(t, cluster.Resume(meta)) }()
+		killed := exec.CommandContext(t.Context(), "stat", cluster.MountPath(0)+"/frame")
+		check(t, killed.Start())
+		time.Sleep(time.Second) // If it does not wait by then, the test only shows less.
+		check(t, killed.Process.Kill())
+		within(t, 5*time.Second, "the killed caller", func() error { _, err := killed.Process.Wait(); return err })
+	})
 }
 
 // Each step is an orphan before it tries its change. One keeps the descriptor, and the other the session.
@@ -128,20 +170,21 @@ func TestAnUnseenCallerReadsNoACLAfterItsRemoval(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	cluster, blind := startBlind(t)
-	testRemovedACL(t, blind, 0o777)
-	testRemovedACL(t, mountInPidNamespace(t, cluster), 0o600)
+	testRemovedACL(t, blind, 0o777, newOwner)
+	testRemovedACL(t, blind, 0o600, 0)
+	testRemovedACL(t, mountInPidNamespace(t, cluster), 0o600, newOwner)
 }
 
-func testRemovedACL(t *testing.T, dir string, mode os.FileMode) {
-	path := dir + "/file"
+func testRemovedACL(t *testing.T, dir string, mode os.FileMode, owner int) {
+	path := fmt.Sprint(dir, "/of-", owner)
 	write(t, path, "")
+	check(t, os.Chown(path, owner, 0))
 	check(t, errors.Join(unix.Setxattr(path, acl.AccessName, sharedWith(newOwner), 0), unix.Removexattr(path, acl.AccessName), os.Chmod(path, mode)))
 	var err error
 	inLoneThread(func() { _, err = unix.Getxattr(path, acl.AccessName, make([]byte, page)) })
 	wantErrno(t, err, syscall.ENODATA)
 }
 
-// The kernel keeps the top's attributes on a mount with read leases, so a path there can begin with its lookup.
 func TestAnUnseenCallerFindsEachNewNameAtTheTop(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
@@ -156,4 +199,76 @@ func TestAnUnseenCallerFindsEachNewNameAtTheTop(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		check(t, errors.Join(cluster.Resume(viewer), <-found))
 	}
+}
+
+// The writers have the same ids, and their files the same inode number. The stranger's mount is paused, so she stays in her call.
+func TestAnUnseenMemberIsToldFromAStrangerWhoWritesElsewhere(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needHostProc(t)
+	cluster, paused := startInContainers(t), local.Node{Kind: local.Mount, Index: 1}
+	table := open(t, cluster.MountPath(0)+"/table", os.O_CREATE|os.O_WRONLY)
+	check(t, errors.Join(table.Chown(0, 2000), unix.Fchmod(int(table.Fd()), 0o2664)))
+	elsewhere := open(t, cluster.MountPath(1)+"/table", os.O_RDWR)
+	threads, result := make(chan int, 2), make(chan error, 1)
+	writeAsMemberOf := func(group int, file *os.File) (err error) {
+		inBriefThread(func() {
+			threads <- unix.Gettid()
+			if err = errors.Join(unix.Setgroups([]int{group}), unix.Setfsgid(1077), unix.Setfsuid(1077)); err == nil {
+				_, err = file.WriteString("row")
+			}
+		})
+		return err
+	}
+	check(t, cluster.Pause(paused))
+	go func() { result <- writeAsMemberOf(2001, elsewhere) }()
+	defer func() { check(t, errors.Join(cluster.Resume(paused), <-result)) }()
+	call := fmt.Sprint("/proc/self/task/", <-threads, "/syscall")
+	labtest.Eventually(t, time.Minute, func() error {
+		if text, err := os.ReadFile(call); !strings.HasPrefix(string(text), fmt.Sprint(unix.SYS_WRITE, " ")) {
+			return errors.Join(errors.New("the stranger is not writing"), err)
+		}
+		return nil
+	})
+	check(t, errors.Join(writeAsMemberOf(2000, table), table.Sync()))
+	wantMode(t, table.Name(), 0o2664)
+}
+
+func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needHostProc(t)
+	cluster, paused := startInContainers(t), local.Node{Kind: local.Mount}
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	shot := holdShot(t, d)
+	check(t, errors.Join(os.RemoveAll(d.a+"/sq1/shot"), cluster.Pause(paused)))
+	bystander := exec.Command("mkdir", d.a+"/other")
+	bystander.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: 2078}}
+	bystander.ExtraFiles = []*os.File{shot} // As a background job has its shell's directory.
+	check(t, bystander.Start())
+	defer func() { check(t, errors.Join(cluster.Resume(paused), bystander.Wait())) }()
+	labtest.Eventually(t, time.Minute, func() error {
+		if function, err := os.ReadFile(fmt.Sprint("/proc/", bystander.Process.Pid, "/wchan")); string(function) != "request_wait_answer" {
+			return errors.Join(fmt.Errorf("the bystander is in %q", function), err)
+		}
+		return nil
+	})
+	var err error
+	inBriefThread(func() {
+		err = errors.Join(unix.Setfsgid(2078), syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)))
+	})
+	check(t, err)
+}
+
+func TestADiffFailsThatDependsOnGroupsWhichNobodyCanName(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	labtest.NeedTool(t, "setpriv")
+	playInContainers(t, scenario{"diff", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, `diff() { setpriv --reuid 1001 --regid 1001 --groups 4000 "$@" `+labtest.Binary(t)+` snapshot diff . s 2>&1; }
+			mkdir -m 770 team; chgrp 4000 team; mkdir .snap/s; touch open
+			[[ $(diff unshare --map-current-user) == *open* ]]
+			touch team/new
+			[[ $(diff) == *team/new* && $(diff unshare --map-current-user) == *"cannot tell"* ]]`)
+	}})
 }

@@ -172,10 +172,14 @@ func TestOnlyAReadGoesByAReadLease(t *testing.T) {
 	check(t, os.Mkdir(d.a+"/shot", 0o755))
 	for _, path := range []string{d.b + "/missing", d.b + "/shot/missing"} {
 		for name, call := range map[string]func(){
-			"unlink": func() { _ = unix.Unlink(path) },
-			"chmod":  func() { _ = unix.Chmod(path, 0) },
-			"chdir":  func() { _ = unix.Chdir(path) },
-			"open":   func() { _, _ = unix.Open(path, unix.O_WRONLY, 0) },
+			"unlink":   func() { _ = unix.Unlink(path) },
+			"chmod":    func() { _ = unix.Chmod(path, 0) },
+			"chdir":    func() { _ = unix.Chdir(path) },
+			"open":     func() { _, _ = unix.Open(path, unix.O_WRONLY, 0) },
+			"readlink": func() { _, _ = os.Readlink(path) },
+			// rm -r, tar -C and the snapshot commands begin so.
+			"open for reading":  func() { _, _ = unix.Open(path, unix.O_RDONLY, 0) },
+			"a call on no list": func() { _, _, _ = unix.NameToHandleAt(unix.AT_FDCWD, path, 0) },
 		} {
 			awaitLeases(t, d.b, 0, func() { _ = unix.Stat(path, new(unix.Stat_t)) })
 			if shardReads(t, d.b, call) == 0 {

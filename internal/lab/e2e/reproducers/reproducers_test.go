@@ -25,8 +25,11 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
 	"fix-emptied-pass-is-forgotten",
-	"fix-stamped-headers-hide-half-a-take",
-	"user-frames-overwritten-in-place-mix-nothing",
+	"move-changes-an-old-snapshots-verdict",
+	"retried-frame-directory-mixes-a-whole-take",
+	"frame-that-is-put-back-is-mixed",
+	"denoised-first-take-is-mixed",
+	"clone-in-a-removed-shots-place-forgets-its-pass",
 	"user-whole-second-take-stays-mixed",
 }
 

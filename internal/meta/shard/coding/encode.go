@@ -116,8 +116,14 @@ func (p *pass) encode(ctx context.Context, cluster *placement.Map, set placement
 	defer cancel()
 	encoder := cluster.Store(set[stripe.Rotation].Members[0])
 	return wire.Encode.Call(ctx, p.node, encoder.Address, &pb.EncodeRequest{
-		Stripe: stripe, MapPosition: uint64(cluster.Position), Urgent: p.urgent, Busy: p.busy.Load(), Grows: p.growing,
+		Stripe: stripe, MapPosition: uint64(cluster.Position), Urgent: p.urgent, Busy: p.busy.Load(), Grows: p.mustLeaveRoom(),
 	})
+}
+
+// mustLeaveRoom reports whether new stripes may free nothing for now, as when a backup keeps what they replace.
+// A cluster that is full already has no saves to lose by them, and gets its room when the backup expires.
+func (p *pass) mustLeaveRoom() bool {
+	return p.growing || len(p.backups) > 0 && !p.urgent && !p.causes.full
 }
 
 // setChooser remembers which sets can take stripes under one map.

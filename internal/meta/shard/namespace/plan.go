@@ -34,6 +34,7 @@ type Plan struct {
 	time    int64
 
 	receiving []*pb.Reservation
+	dates     bool // See pb.Step.DatesPredecessors.
 }
 
 // Shards returns those that have a part, in order.
@@ -44,7 +45,7 @@ func (p *Plan) Local() bool { return len(p.Parts) == 1 && len(p.Moves) == 0 }
 
 // For plans a step that changes contents or names. The home shard always has a part.
 func For(step *pb.Step, view View) (*Plan, error) {
-	plan := &Plan{Parts: map[realm.Shard]*pb.Part{}, time: step.Time, receiving: step.Receiving}
+	plan := &Plan{Parts: map[realm.Shard]*pb.Part{}, time: step.Time, receiving: step.Receiving, dates: step.DatesPredecessors}
 	plan.part(wire.Home(step))
 	var err error
 	switch op := step.Op.(type) {
@@ -91,7 +92,7 @@ func Tags(step *pb.Step) (tags []*pb.Part_Tag) {
 
 func (p *Plan) part(shard realm.Shard) *pb.Part {
 	if p.Parts[shard] == nil {
-		p.Parts[shard] = &pb.Part{Time: p.time, Receiving: p.receiving}
+		p.Parts[shard] = &pb.Part{Time: p.time, Receiving: p.receiving, DatesPredecessors: p.dates}
 	}
 	return p.Parts[shard]
 }

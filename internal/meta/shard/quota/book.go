@@ -18,7 +18,7 @@ type Book struct {
 	made    uint64 // The meter's, at the last report.
 	others  map[realm.Shard]report
 	own     report
-	claimed Ledger        // The names that the leader is about to admit.
+	claimed Ledger        // What the leader is about to admit.
 	changed chan struct{} // Closed when own is replaced.
 }
 
@@ -199,33 +199,38 @@ func (b *Book) Unstored(m *Meter) (parts []*pb.ShardCommand_Reported_Part) {
 	return parts
 }
 
-// Claim notes so many names in each of some quotas, until release is called.
-func (b *Book) Claim(names map[uint64]int64) (release func()) {
+// Claim notes an amount in each of some quotas, until release is called.
+func (b *Book) Claim(wanted map[uint64]sums.Sum) (release func()) {
 	enter := func(apply func(sums.Sum, sums.Sum) sums.Sum) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		for dir, n := range names {
-			b.claimed.set(Account{Dir: dir}, apply(b.claimed[Account{Dir: dir}], sums.Sum{Files: n}))
+		for dir, more := range wanted {
+			b.claimed.set(Account{Dir: dir}, apply(b.claimed[Account{Dir: dir}], more))
 		}
 	}
 	enter(sums.Sum.Plus)
 	return func() { enter(sums.Sum.Minus) }
 }
 
-// Claimed returns how many names are claimed in each of some quotas.
-func (b *Book) Claimed(dirs []uint64) (names []int64) {
+// Claimed returns how many names and bytes are claimed in each of some quotas.
+func (b *Book) Claimed(dirs []uint64) (names, bytes []int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, dir := range dirs {
-		names = append(names, b.claimed[Account{Dir: dir}].Files)
+		claimed := b.claimed[Account{Dir: dir}]
+		names, bytes = append(names, claimed.Files), append(bytes, claimed.Bytes)
 	}
-	return names
+	return names, bytes
 }
 
 // spareNames is room for the names that other shards have admitted, and whose reports are on their way.
 const spareNames = 1024
 
-// IsNearlyFull reports whether a quota might not have room for some names, if every shard admitted as many.
-func IsNearlyFull(quota *pb.Quota, names int64) bool {
-	return !Fits(quota, sums.Sum{Files: urgentShare*names + spareNames})
+// spareBytes is by how much each mount may overshoot a quota.
+const spareBytes = 64 << 20
+
+// NeedsClaim reports whether a quota might not have room for some names, if every shard admitted as many,
+// or for more bytes than may be admitted by mistake.
+func NeedsClaim(quota *pb.Quota, more sums.Sum) bool {
+	return more.Files > 0 && !Fits(quota, sums.Sum{Files: urgentShare*more.Files + spareNames}) || quota.Bytes != 0 && more.Bytes > spareBytes
 }

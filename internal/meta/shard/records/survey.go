@@ -120,5 +120,5 @@ func (r Reader) surveyed(inode *pb.Inode, wanted func(ino uint64) bool) *pb.Inod
 	if !shared || inode.Links == 0 {
 		return nil
 	}
-	return &pb.Inode{Ino: inode.Ino, Mode: inode.Mode & syscall.S_IFMT, Name: inode.Name, Parents: inode.Parents}
+	return &pb.Inode{Ino: inode.Ino, Mode: inode.Mode & syscall.S_IFMT, Name: inode.Name, Parents: inode.Parents, Tag: inode.Tag}
 }

@@ -18,7 +18,7 @@ const ordinaryTrim = 16 << 10
 func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 	w.remember(snapshot)
 	w.StoreSnapshot(snapshot)
-	if snapshot.Hidden != nil {
+	if snapshot.Hidden != nil && !snapshot.Hidden.Draft {
 		w.markUnchanged(snapshot)
 	}
 	// A recovery can bring back one that has yet to be trimmed.

@@ -48,6 +48,8 @@ type Job struct {
 	Standings []*pb.ShardStanding
 	// Commit has the timeline apply a batch, and pass its part on to a shard.
 	Commit func(context.Context, *pb.Mend) error
+	// Find returns the inode that has a name, or 0.
+	Find func(ctx context.Context, dir uint64, name []byte) (uint64, error)
 	// MayKeepRemains says what to wait for, if a shard might serve its older records as a part of remains.
 	MayKeepRemains func() error
 	// Undoable says that the shards can list what a recovery takes away (see returned.go).

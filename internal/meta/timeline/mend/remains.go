@@ -57,6 +57,9 @@ func (j *Job) judge(known *pb.Snapshot, copies []*pb.Snapshot, held holdings) *p
 	if !isSame(known, first) {
 		known = nil
 	}
+	if slices.ContainsFunc(copies, func(other *pb.Snapshot) bool { return other.Hidden == nil }) { // A group may have lost a draft's naming.
+		copies = slices.DeleteFunc(copies, func(other *pb.Snapshot) bool { return other.Hidden != nil })
+	}
 	// An original description lists all the shards that had a part.
 	original := slices.IndexFunc(copies, func(other *pb.Snapshot) bool { return other.RemainsSince == 0 })
 	snapshot := withHolds(copies[max(original, 0)], copies)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -61,12 +62,32 @@ func (r *repeat) judge(ctx context.Context) error {
 		r.saved = r.saved || r.partOf(dir) != nil && !compare.SameAccess(was, now)
 	}
 	// Two repeats make different copies, so a name on a shard with one may have led to a shard that has the other.
-	err := r.Gone(ctx, func(e compare.Edge) error {
-		r.tied = r.tied || r.partOf(e.Dir).GetRestore() != r.partOf(e.Ino).GetRestore()
+	// That is no matter if both are whole, and the name is still there.
+	named, came := map[string]bool{}, map[string]bool{}
+	err := r.Came(ctx, func(e compare.Edge) error {
+		if r.partOf(e.Ino) != nil {
+			came[e.Path] = true
+		}
+		if ofDir, ofInode := r.partOf(e.Dir), r.partOf(e.Ino); ofDir != nil && ofInode != nil && ofDir.Restore != ofInode.Restore {
+			named[e.Path] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = r.Gone(ctx, func(e compare.Edge) error {
+		r.tied = r.tied || r.partOf(e.Dir).GetRestore() != r.partOf(e.Ino).GetRestore() && !named[e.Path]
 		if e.IsDir() {
 			r.dirs[e.Path] = e
 		}
-		return nil
+		if part := r.partOf(e.Dir); r.saved || came[e.Path] || part == nil || part.Restore != r.partOf(e.Ino).GetRestore() {
+			return nil
+		}
+		// The rollback had brought this name back. If its directory is still there, somebody has removed it since.
+		_, stays, err := r.New.Locate(ctx, e.Dir)
+		r.saved = stays || came[e.Path[:max(0, strings.LastIndex(e.Path, "/"))]]
+		return err
 	})
 	if err != nil {
 		return err

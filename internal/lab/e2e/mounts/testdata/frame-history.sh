@@ -133,8 +133,9 @@ for n in 1 2 3; do
   render twice/patched $n $n
   printf '\x89PNG' 1<>twice/patched.$n.png
 done
-printf '\x89PNG' 1<>twice/patched.3.png
 judged twice safe
+printf '\x89PNG' 1<>twice/patched.3.png
+judged twice mixed
 
 # After a retry, a copy has the verdict of its original.
 mkdir retried
@@ -158,3 +159,86 @@ afresh safe
 render beauty 1 2
 stamp 1 2 3 4
 both mixed
+
+# Takes that skip the bytes which are the same: a few, or most.
+skipping() { for n in "${@:2}"; do dd if="$T/take/beauty.1.png" of="beauty.$n.png" bs="$1" skip=1 seek=1 conv=notrunc oflag=sync status=none; done; }
+mkdir "$A/skipping"
+cd "$A/skipping"
+realmfs snapshot range . 1-4
+render beauty 1 3
+head -c 30 beauty.1.png >beauty.4.png
+skipping 25 4 # It goes on with a cut frame.
+afresh safe
+skipping 8 1
+skipping 60 2
+both mixed
+skipping 8 3 4
+both safe
+skipping 60 1 2
+stamp 1 2 3 4
+afresh mixed
+
+# Only a snapshot shows this half take, since it evens out the counts.
+mkdir "$A/evened"
+cd "$A/evened"
+realmfs snapshot range . 1-4
+render beauty 1 2
+render beauty 1 4
+await . first
+render beauty 3 4
+stamp 1 2 3 4
+judged . mixed
+
+# With no snapshot: that half take, tasks that save twice side by side, and half a take after test frames were cleared out.
+saves() { mkdir "$A/$1" && cd "$A/$1" && realmfs snapshot range . 1-4 && for n in "${@:2}"; do render beauty "$n" "$n"; done; }
+saves evened-bare 1 2 1 2 3 4 3 4
+afresh mixed
+saves side-by-side 1 1 2 2 3 4 3 4
+judged . safe
+saves cleared 3 4
+rm beauty.*
+render beauty 1 4
+render beauty 1 2
+judged . mixed
+
+# A stamp reaches the copies of small frames as a rewrite of each, which is no whole take.
+saves restamped 1 2 3 4 3 4
+for name in half stamped; do
+  [[ $name == half ]] || stamp 1 2 3 4
+  await . $name --mixed
+  realmfs sync .snap/$name "$B/by-snapshot"
+  realmfs sync . "$B/live"
+  await "$B/live" $name --mixed
+done
+judged "$B/by-snapshot" mixed
+judged "$B/live" mixed
+
+# A rollback takes half a take out of the copies too.
+saves taken-back 1 2 3 4
+await . first
+render beauty 1 2
+await . half --mixed
+realmfs snapshot rollback . first --yes
+await . restored
+for name in first half restored; do realmfs sync .snap/$name "$B/taken-back-copy"; done
+judged "$B/taken-back-copy" safe
+
+# One save of every frame since a snapshot: a stamp after the range has grown, and a take in place after half of one.
+saves longer 1 2
+stamp 1 2
+render beauty 3 4
+await . longer
+stamp 1 2 3 4
+judged . safe
+skipping 8 1
+await . half --mixed
+skipping 8 4 3 2 1
+await . whole
+skipping 8 2 3 4
+judged . mixed
+
+# A sync from a copy without counts leaves the shot its own.
+saves idle 1 2 3 4 1 2
+cp -a . ../idle-saved
+realmfs sync ../idle-saved .
+judged . mixed

@@ -40,9 +40,18 @@ mkdir "$A/web"
 touch "$A/web/f"
 chown 33:65534 "$A/web/f"
 mkfifo "$T/entered" "$T/mapped"
-unshare --user sh -c 'echo >"$T/entered"; read -r _ <"$T/mapped"; exec realmfs sync "$A/web" "$A/web2"' >/dev/null &
-read -r _ <"$T/entered"
-echo '0 0 65536' | tee "/proc/$!/uid_map" >"/proc/$!/gid_map"
-echo >"$T/mapped"
-wait $!
+contained() {
+  unshare --user sh -c 'echo >"$T/entered"; read -r _ <"$T/mapped"; exec realmfs "$@"' sh "$@" >/dev/null &
+  read -r _ <"$T/entered"
+  echo '0 0 65536' | tee "/proc/$!/uid_map" >"/proc/$!/gid_map"
+  echo >"$T/mapped"
+  wait $!
+}
+contained sync "$A/web" "$A/web2"
 is 33:65534 stat -c %u:%g "$B/web2/f"
+
+# Unless nothing can tell it from an id that is not.
+chown 100500:100600 "$A/web/f"
+chmod 6775 "$A/web/f"
+fails 'could not be kept' contained sync "$A/web" "$T/web"
+is 755 stat -c %a "$T/web/f"

@@ -1,0 +1,105 @@
+# What a directory, or a file of another shard, knows of those that had its name.
+base64 -d >"$T/frame.png" <<<iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==
+render() { for pass; do mkdir -p "$(dirname "$pass")" && cp "$T/frame.png" "$pass.1.png" && cp "$T/frame.png" "$pass.2.png"; done; }
+# judged DIR VERDICT [TEXT] waits for word of the last close.
+judged() {
+  local report tries=0
+  until [[ ${report-} && $(tr -d ' \n' <<<"$report") != *'"open":[['* ]]; do
+    ((++tries < 300))
+    mkdir "$1/.snap/look"
+    report=$(realmfs snapshot frames "$1" look --json 2>&1) || true
+    rmdir "$1/.snap/look"
+    sleep 0.1
+  done
+  [[ $report == *"\"verdict\": \"$2\""*"${3-}"* ]] || { echo "line ${BASH_LINENO[0]}: $1 is not $2: $report"; false; }
+}
+cd "$A"
+realmfs snapshot range . 1-2
+
+# Frames that are removed or put aside with their directories. No snapshot has them.
+anew() { for n; do rm -rf "each/000$n" && mkdir -p "each/000$n/left" && cp "$T/frame.png" "each/000$n/left/beauty.png"; done; }
+anew 2
+rm -r each/0002 # It was a test.
+anew 1 2
+judged each safe
+rm -r each
+anew 1 2 1
+judged each mixed
+realmfs sync each copy
+judged copy mixed
+rm -r each
+anew 1
+mkdir each/0002
+head -c 20 "$T/frame.png" >each/0002/beauty.png
+anew 2 # A crashed task is tried again.
+judged each safe
+rm -r each
+anew 1 2 1 2
+judged each safe
+mv each/0002 0002.old
+anew 2
+judged each mixed
+rm -r each copy 0002.old
+anew 1 2
+realmfs snapshot create each first --when-complete --timeout 1m
+anew 1
+for frame in each/*/left/beauty.png; do printf '\x89PNG' 1<>"$frame"; done
+judged each mixed
+
+# Frames that come from directories of other shards, and replace the old ones or follow their removal.
+mkdir scratch{1..12}
+deliver() { cp "$T/frame.png" "$1/part" && mv "$1/part" "$2"; }
+for n in 1 2 3; do
+  mkdir "over$n" "after$n"
+  for shot in "over$n" "after$n"; do
+    deliver scratch11 "$shot/beauty.1.png"
+    deliver scratch12 "$shot/beauty.2.png"
+    for step in 1:mixed 2:safe; do
+      [[ $shot == over* ]] || rm "$shot/beauty.${step%:*}.png"
+      deliver "scratch$((n + 9))" "$shot/beauty.${step%:*}.png"
+      judged "$shot" "${step#*:}"
+    done
+  done
+done
+
+# A directory with one pass less takes the place of the checked one, or of its parent.
+mkdir -p show/sq
+cd show
+mkdir .snap/before
+render {remade/render,swapped,other,renumbered,undone}/beauty
+mkdir .snap/begun{1..26} # They fill a page.
+render {remade/render,swapped,renumbered,undone}/depth
+realmfs snapshot create . whole --when-complete --timeout 1m
+rm -r remade swapped
+mkdir remade && rmdir remade
+mv other swapped
+mv renumbered later
+rm -r later
+render {remade/render,renumbered}/beauty
+lost='depth.#.png: has been emptied since snapshot \"_whole_'
+for top in remade remade/render swapped; do judged $top unfinished "$lost"; done
+judged renumbered safe
+mv remade sq
+for top in sq sq/remade sq/remade/render; do judged $top unfinished "$lost"; done
+render {sq/remade/render,swapped}/depth
+for top in sq sq/remade/render swapped; do judged $top safe; done
+
+# A rollback brings a removed directory back with its past, and takes another away for good.
+rm -r undone
+realmfs snapshot rollback . whole --yes
+judged undone safe
+rm undone/depth.*
+judged undone unfinished "$lost"
+realmfs snapshot rollback . before --yes
+render undone/beauty
+judged undone safe
+
+# A staging directory is made anew for each shot. The snapshot's name is like that of a draft.
+render incoming/first kept/{beauty,depth}
+realmfs snapshot create . draft-20270109143000123456789 --when-complete --timeout 1m --ignore remade --ignore other --ignore swapped --ignore renumbered --ignore sq --ignore undone
+mkdir sh010 && mv incoming/* sh010 && rmdir incoming
+render incoming/second
+mv incoming sh020
+judged sh020 safe
+rm kept/depth.*
+judged kept unfinished 'has been emptied'

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/meta/shard/quota"
+	"github.com/realmfs/realmfs/internal/meta/shard/sums"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Two shards must not both give away the last names of a quota, or the room for a large file. So a leader claims that, and only then
+// asks what the others have claimed: of two that do so at once, at least one sees the other. A claim may come
+// to nothing, so it refuses nobody. Whoever finds one in the way withdraws, and tries again.
+
+// claimRoom settles the marks of some steps. The caller calls release once they have been carried out.
+func (l *leader) claimRoom(ctx context.Context, steps []*pb.Step, demands []demand) (release func(), _ error) {
+	wanted := l.scarceRoom(demands)
+	if len(wanted) == 0 || !slices.ContainsFunc(steps, func(step *pb.Step) bool { return !step.OverQuota }) || !l.isAtLevelThree() {
+		return func() {}, nil
+	}
+	dirs := slices.Sorted(maps.Keys(wanted))
+	leave, err := l.claimants.enter(ctx, dirs[0]) // A crowd would always be in its own way.
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	for backoff := (wire.Backoff{}); ctx.Err() == nil; _ = backoff.Wait(ctx) {
+		release = l.accounts.book.Claim(wanted)
+		rivals := l.claimsIn(ctx, dirs)
+		for dir, own := range wanted {
+			rivals[dir] = rivals[dir].Minus(own)
+		}
+		l.claimsIn(ctx, dirs) // A claim that had just ended may have become an inode on a shard that answered earlier.
+		if slices.Equal(l.markSteps(steps, demands, nil), l.markSteps(steps, demands, rivals)) && ctx.Err() == nil {
+			return release, nil
+		}
+		release()
+	}
+	return nil, ctx.Err()
+}
+
+// scarceRoom returns what some steps would add to each quota in which that needs a claim.
+func (l *leader) scarceRoom(demands []demand) map[uint64]sums.Sum {
+	wanted := map[uint64]sums.Sum{}
+	for _, d := range demands {
+		for dir, more := range d.added {
+			wanted[dir] = wanted[dir].Plus(sums.Sum{Files: max(0, more.Files), Bytes: max(0, more.Bytes)})
+		}
+	}
+	l.group.View(func(pebble.Reader) {
+		maps.DeleteFunc(wanted, func(dir uint64, more sums.Sum) bool {
+			return !quota.NeedsClaim(l.accounts.book.Describe(&l.machine.meter, dir), more)
+		})
+	})
+	return wanted
+}
+
+// claimsIn adds up all shards' claims in some quotas, and brings the book up to date.
+func (l *leader) claimsIn(ctx context.Context, dirs []uint64) map[uint64]sums.Sum {
+	own := &pb.UsageReply{}
+	own.Claimed, own.ClaimedBytes = l.accounts.book.Claimed(dirs)
+	others := l.askOthers(ctx, func(shard realm.Shard) *pb.UsageRequest {
+		term, version := l.accounts.book.Latest(shard)
+		return &pb.UsageRequest{Term: term, Version: version, ClaimsIn: dirs}
+	})
+	claimed := map[uint64]sums.Sum{}
+	for _, reply := range append(others, own) {
+		for i, names := range reply.GetClaimed() {
+			claimed[dirs[i]] = claimed[dirs[i]].Plus(sums.Sum{Files: names})
+		}
+		for i, bytes := range reply.GetClaimedBytes() {
+			claimed[dirs[i]] = claimed[dirs[i]].Plus(sums.Sum{Bytes: bytes})
+		}
+	}
+	return claimed
+}

@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A shard hands the history of a name from one of its own files to the next (see rewrites.go). For a directory, or
+// a file of another shard, the driver of the step fetches that history and writes it into the plan.
+
+const (
+	// maxForerunners bounds Inode.forerunners.
+	maxForerunners = 32
+	// maxVacanciesSeen bounds the search for the largest file that a removed directory had.
+	maxVacanciesSeen = 64
+)
+
+// handOnHistories completes the plan of a step across shards.
+func (v *remoteView) handOnHistories(plan *namespace.Plan, step *pb.Step) error {
+	for _, shard := range plan.Shards() {
+		isOwnFile := func(ino uint64) bool { return !realm.Ino(ino).IsDir() && realm.Ino(ino).Shard() == shard }
+		for _, edit := range plan.Parts[shard].Entries {
+			var err error
+			switch leaves, comes := edit.Was != 0, edit.Entry.Type != 0; {
+			case leaves && !comes && getsFinalName(plan, edit):
+				edit.Leaves, linkOf(plan, edit.Was).GetsFinalName = &pb.Vacancy{}, true
+			case (!leaves || isOwnFile(edit.Was)) && (!comes || isOwnFile(edit.Entry.Ino)), leaves && edit.Was == edit.Entry.Ino:
+			case !comes:
+				edit.Leaves, err = v.leftBy(edit, plan, step.Time)
+			case edit.Entry.Ino == 0:
+				var vacancy *pb.Vacancy
+				vacancy, err = v.leftBy(edit, plan, step.Time)
+				follow(plan.Made, vacancy)
+			case leaves && !realm.Ino(edit.Was).IsDir() && !realm.Ino(edit.Entry.Ino).IsDir():
+				linkOf(plan, edit.Entry.Ino).Replaced, err = v.counts(realm.Ino(edit.Was))
+			default:
+				linkOf(plan, edit.Entry.Ino).Follows, err = v.leftBy(edit, plan, step.Time)
+			}
+			if err != nil && !errors.Is(err, syscall.ESTALE) { // If an inode has gone, the shards find the plan outdated.
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func linkOf(plan *namespace.Plan, ino uint64) *pb.Part_LinkEdit {
+	links := plan.Parts[realm.Ino(ino).Shard()].Links
+	return links[slices.IndexFunc(links, func(link *pb.Part_LinkEdit) bool { return link.Ino == ino })]
+}
+
+// getsFinalName reports whether what leaves an edit's name is neither removed nor put aside.
+func getsFinalName(plan *namespace.Plan, edit *pb.Part_EntryEdit) bool {
+	link := linkOf(plan, edit.Was)
+	return link.To != 0 && !bytes.Contains(link.Name, edit.Entry.Name)
+}
+
+// counts returns what countRewrite needs of a file. Its indexes mean nothing on another shard.
+func (v *remoteView) counts(ino realm.Ino) (*pb.Inode, error) {
+	file, err := v.Inode(ino)
+	return &pb.Inode{
+		Mode: file.GetMode(), Size: file.GetSize(), Abandoned: file.GetAbandoned(),
+		Mtime: file.GetMtime(), WrittenMtime: file.GetWrittenMtime(), PreviousMtime: file.GetPreviousMtime(),
+		Rewrites: file.GetRewrites(), ReplacedSize: file.GetReplacedSize(), Removals: file.GetRemovals(), RemovedTime: file.GetRemovedTime(),
+	}, err
+}
+
+// leftBy returns what the last occupant of an edit's name leaves to the next.
+func (v *remoteView) leftBy(edit *pb.Part_EntryEdit, plan *namespace.Plan, time int64) (*pb.Vacancy, error) {
+	ask := func(ino uint64, name []byte) (*pb.Vacancy, error) {
+		return wire.Vacancy.Ask(v.ctx, v.router, realm.Ino(ino).Shard(), &pb.VacancyRequest{Header: v.header(realm.Ino(ino)), Ino: ino, Name: name})
+	}
+	if edit.Was == 0 {
+		return ask(edit.Dir, edit.Entry.Name)
+	}
+	vacancy, err := ask(edit.Was, nil)
+	if err != nil {
+		return nil, err
+	}
+	if vacancy.Time = time; linkOf(plan, edit.Was).To != 0 && realm.Ino(edit.Was).IsDir() { // It is put aside with all its files, and with its past.
+		vacancy.Removals, vacancy.Size, vacancy.Forerunners = vacancy.OwnRemovals+1, math.MaxUint64, nil
+	}
+	return vacancy, nil
+}
+
+func (l *leader) vacancy(ctx context.Context, request *pb.VacancyRequest) (*pb.Vacancy, error) {
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	var vacancy *pb.Vacancy
+	l.group.View(func(state pebble.Reader) {
+		m := l.machine
+		if len(request.Name) > 0 {
+			vacancy = kv.Get[pb.Vacancy](state, m.keys.vacancies.Uint(request.Ino).Bytes(request.Name))
+		} else if inode := m.records.Read(state).Inode(realm.Ino(request.Ino), realm.Live); inode != nil && realm.Ino(inode.Ino).IsDir() {
+			vacancy = m.vacancyOfDir(state, inode)
+		} else {
+			vacancy = vacancyOf(inode)
+		}
+	})
+	if vacancy == nil {
+		return &pb.Vacancy{}, nil
+	}
+	vacancy.WrittenIndex = 0 // It means nothing on another shard.
+	return vacancy, nil
+}
+
+// vacancyOfDir counts a directory's removal only if that has held a file, and gives it the size of the largest.
+func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
+	vacancy := &pb.Vacancy{Ino: dir.Ino, Removals: dir.Removals, OwnRemovals: dir.Removals}
+	seen := 0
+	for _, value := range kv.Under(state, m.keys.vacancies.Uint(dir.Ino)) {
+		if inner := kv.Decode[pb.Vacancy](value); inner.Removals > 0 {
+			vacancy.Removals, vacancy.Size = dir.Removals+1, max(vacancy.Size, inner.Size)
+			vacancy.PreviousMtime = max(vacancy.PreviousMtime, inner.PreviousMtime)
+		}
+		if seen++; seen == maxVacanciesSeen {
+			vacancy.Size = math.MaxUint64
+			break
+		}
+	}
+	if vacancy.Removals == dir.Removals {
+		vacancy.Size = dir.ReplacedSize
+	}
+	vacancy.Forerunners = slices.DeleteFunc(append(slices.Clone(dir.Forerunners), dir.Ino), func(ino uint64) bool {
+		return m.records.Read(state).DirHolder(realm.Ino(ino), realm.Span{Died: realm.Forever}) == 0
+	})
+	return vacancy
+}
+
+// follow gives an inode what another shard has remembered of its new name. The vacancy may be nil or empty.
+func follow(inode *pb.Inode, vacancy *pb.Vacancy) {
+	if vacancy.GetIno() == 0 || vacancy.Ino == inode.Ino || realm.Ino(vacancy.Ino).IsDir() != (inode.Mode&syscall.S_IFMT == syscall.S_IFDIR) {
+		return
+	}
+	inode.Removals, inode.RemovedIndex, inode.RemovedTime = vacancy.Removals, 0, vacancy.Time
+	if inode.Rewrites == 0 {
+		inode.ReplacedSize, inode.PreviousMtime = vacancy.Size, vacancy.PreviousMtime
+	}
+	addForerunners(inode, vacancy.Forerunners...)
+}
+
+func addForerunners(inode *pb.Inode, more ...uint64) {
+	all := slices.Concat(inode.Forerunners, more)
+	if len(all) > maxForerunners { // The oldest snapshots are those that are held, and the newest have the latest work.
+		all = slices.Delete(all, maxForerunners/2, len(all)-maxForerunners/2)
+	}
+	inode.Forerunners = all
+}
+
+// dropVacancy keeps a name that a rollback gives to a directory from handing on what an earlier one has left.
+func (u *update) dropVacancy(job *pb.Restore, edit *pb.Edit_Name) {
+	if job.ListsForerunners && job.Undo != nil && realm.Ino(edit.Entry.Ino).IsDir() {
+		kv.Delete(u.state, u.keys.vacancies.Uint(edit.Dir).Bytes(edit.Entry.Name))
+	}
+}

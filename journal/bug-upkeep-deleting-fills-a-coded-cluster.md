@@ -1,0 +1,17 @@
+# Beside a backup, deleting files or coding them filled the cluster
+
+**State** Fixed.
+
+**Found by** An independent tester of the operator's tools (a model).
+
+**Seen** With 29 MB free, a third of 200 MB was deleted. Half a minute later every save gave ENOSPC.
+
+**Cause** New stripes free nothing while a backup keeps what they replace. [An earlier fix](bug-upgrade-narrowing-fills-the-cluster.md) heeded that only for a change of width.
+
+**Fix** While there is a backup, all coding but rescues leaves an eighth of each store. A cluster that is full already still codes, or with one backup after another it would never get its room back.
+
+**Test** `TestCodingWhatABackupKeepsLeavesRoomForSaves`, which failed before.
+
+**Cost** Between seven eighths and full, nothing is coded beside a backup.
+
+**Its tester** saw the first script still fail in 1 of 9 runs, on busy cores. The cause is not known. A write that had briefly found no room would do it, since the cluster then counts as full for ten minutes.
