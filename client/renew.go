@@ -21,7 +21,7 @@ const (
 	shortCutSlack = 20 * time.Millisecond
 	// renewTimeLasts is how long the time of one Renew is relied on for that.
 	renewTimeLasts = time.Second
-	// shortCutRest is how long the short cut is not tried after a node has failed to answer.
+	// shortCutRest is how long the short cut is not tried once nodes have twice failed to answer within that time. One late answer is common on a busy machine.
 	shortCutRest = 250 * time.Millisecond
 )
 
@@ -29,6 +29,7 @@ const (
 type shortCut struct {
 	patience   time.Duration
 	timedAt    time.Time
+	failedAt   time.Time
 	restsUntil time.Time
 	failures   int // It chooses among the followers.
 }
@@ -62,8 +63,11 @@ func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed
 	c.mu.Unlock()
 	replies := wire.RenewAtOnce.CallAll(brief, c.router.Node, c.majoritiesOf(shards, turn), request)
 	c.mu.Lock()
-	if slices.Contains(replies, nil) && ctx.Err() == nil {
-		cut.failures, cut.restsUntil = turn+1, time.Now().Add(shortCutRest)
+	if slices.Contains(replies, nil) && ctx.Err() == nil && turn == cut.failures { // Calls that were under way together fail as one.
+		if queries[0].At.Sub(cut.failedAt) < shortCutRest {
+			cut.restsUntil = time.Now().Add(shortCutRest)
+		}
+		cut.failures, cut.failedAt = turn+1, time.Now()
 	}
 	for i, q := range queries {
 		if renewal := wire.ConfirmedRenewal(request, i, replies); renewal != nil {

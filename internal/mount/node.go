@@ -41,6 +41,7 @@ type node struct {
 	finders finders
 
 	permissions heldPermissions
+	hiddenWalk  *hiddenWalk // See walks.go.
 
 	acl       aclState
 	mapped    mapped.File

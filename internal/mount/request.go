@@ -29,6 +29,7 @@ type request struct {
 	waitsUnlocked bool           // Its answer must be stale() (unlocked_wait.go).
 	locked        []*node        // See holdsLockOf.
 	walker        *walker        // Set if the request has taken its thread's (walks.go).
+	hiddenWalk    *hiddenWalk    // Set if it has begun one.
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
@@ -60,6 +61,9 @@ func (r *request) end() {
 	}
 	if r.walker != nil {
 		r.walkers.put(r.caller.Pid, r.walker)
+	}
+	if r.hiddenWalk != nil {
+		r.walkers.putHidden(r.node, r.hiddenWalk)
 	}
 	r.life.end()
 }

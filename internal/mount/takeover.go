@@ -185,7 +185,7 @@ func (r restorer) restoreCalls(saved callsState) {
 	for _, call := range saved.Relinks {
 		r.relinks.add(linkCall{call.Thread, call.Name})
 	}
-	r.secondWalks.mustWait, r.walkers.hidden = saved.SecondWalks, r.client.BeginWalk(client.Root)
+	r.secondWalks.mustWait = saved.SecondWalks
 	r.secondTruncations.mustWait = maps.Clone(saved.SecondWalks)
 	for thread, s := range saved.Strays {
 		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, time.Now()}

@@ -52,10 +52,42 @@ type walkers struct {
 	mu       sync.Mutex
 	byThread map[uint32]*walker
 	mounts   caller.MountTables
-	// All callers in another pid namespace are thread 0. The latest walk that any of
-	// them has begun is as new as each one's own, so it will do for rule 1.
-	hiddenMu sync.Mutex
-	hidden   client.Walk
+
+	hiddenMu    sync.Mutex // It also guards each node's hiddenWalk.
+	hiddenWalks uint64     // How many have begun.
+}
+
+// hiddenWalk is the start of a walk of a caller in another pid namespace. All those are thread 0. For rule 1, each node
+// keeps the newest one that has ended with an answer about its attributes. A caller's own has, so that one is as new.
+// A walk that is still waiting, or that began elsewhere, would cost the caller a second round trip.
+type hiddenWalk struct {
+	start  client.Walk
+	number uint64
+}
+
+func (r *request) beginHiddenWalk() *hiddenWalk {
+	r.walkers.hiddenMu.Lock()
+	defer r.walkers.hiddenMu.Unlock()
+	r.walkers.hiddenWalks++
+	return &hiddenWalk{r.client.BeginWalk(r.node.ID), r.walkers.hiddenWalks}
+}
+
+// putHidden must precede the answer to the request for attributes.
+func (all *walkers) putHidden(n *node, w *hiddenWalk) {
+	all.hiddenMu.Lock()
+	defer all.hiddenMu.Unlock()
+	if n.hiddenWalk == nil || n.hiddenWalk.number < w.number {
+		n.hiddenWalk = w
+	}
+}
+
+func (r *request) continueHiddenWalk() client.Walk {
+	r.walkers.hiddenMu.Lock()
+	defer r.walkers.hiddenMu.Unlock()
+	if r.node.hiddenWalk == nil { // The program before a remount has given the attributes.
+		return r.client.BeginWalk(r.node.ID)
+	}
+	return r.node.hiddenWalk.start
 }
 
 func (all *walkers) take(thread uint32) *walker {
@@ -115,10 +147,8 @@ func (r *request) attrContext() context.Context {
 		return r.ctx
 	}
 	if r.caller.Pid == 0 {
-		r.walkers.hiddenMu.Lock()
-		defer r.walkers.hiddenMu.Unlock()
-		r.walkers.hidden = r.client.BeginWalk(r.node.ID)
-		return new(r.walkers.hidden).Context(r.ctx)
+		r.hiddenWalk = r.beginHiddenWalk()
+		return new(r.hiddenWalk.start).Context(r.ctx)
 	}
 	w := r.ownWalker()
 	if !w.continuesAt(r) {
@@ -161,9 +191,7 @@ func (r *request) checkedContext() context.Context {
 	}
 	var walk *client.Walk
 	if r.caller.Pid == 0 {
-		r.walkers.hiddenMu.Lock()
-		defer r.walkers.hiddenMu.Unlock()
-		walk = new(r.walkers.hidden)
+		walk = new(r.continueHiddenWalk())
 	} else {
 		w := r.ownWalker()
 		if w.checked != r.node {

@@ -116,7 +116,7 @@ func (t *Tree[I]) StatPlace(ctx context.Context, dir ID, use func(I)) error {
 
 // usePlaced is StatPlace for a directory under a place lease. If it fails, the stat that follows meets any error itself.
 func (t *Tree[I]) usePlaced(ctx context.Context, dir ID, began reading, use func(I)) bool {
-	if t.config.Term == 0 && !began.walk.SkipsTimes || began.walk.hasFound(dir) {
+	if t.needsTimes(dir, began) || began.walk.hasFound(dir) {
 		return false // The whole record is needed, or is at hand.
 	}
 	record, _ := t.placed(ctx, dir, began)
@@ -125,11 +125,20 @@ func (t *Tree[I]) usePlaced(ctx context.Context, dir ID, began reading, use func
 	}
 	n := t.Inode(dir)
 	taken := t.Absorb(n, record, Stamp{Era: began.Era}) // This makes the record no more recent than it is.
-	if !taken || t.config.Term > 0 && !n.committed().IsRecent() {
+	if !taken || t.needsTimes(dir, began) {
 		return false
 	}
 	use(n)
 	return true
+}
+
+// needsTimes reports whether the times that the table has of a directory may be too old for a read.
+func (t *Tree[I]) needsTimes(dir ID, r reading) bool {
+	if r.walk != nil && r.walk.SkipsTimes {
+		return false
+	}
+	n, known := t.inodes[dir]
+	return t.config.Term == 0 || !known || !n.committed().IsRecent()
 }
 
 // ConfirmDir reports whether a live directory is still there, if the cache can tell. If so, the
