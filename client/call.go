@@ -169,6 +169,7 @@ func (c *Client) beginQuery(node Node, pin bool) (tree.Query, *pb.Header) {
 	header := c.header(q.Shard, c.session)
 	if node.Snapshot == 0 && !c.session.ended {
 		q.InSession, header.Leases = true, c.tree.Claim(q.Shard, q.Tick)
+		q.Termless = header.Leases.Termless
 		c.interest(q.Shard).pins[q.Tick] = pin
 		if pin {
 			header.Pin = q.Tick

@@ -21,6 +21,13 @@ func (config Config) takesReadLeases() bool {
 // client cannot tell when a lease ends or how old a record is, so it hears from a shard in every call.
 func (c *Client) TrustsClocks() bool { return !c.config.NoReadLeases }
 
+// LacksTerm reports whether reads of a live node must at present hear from its shard, and so are cheaper in a Walk.
+func (c *Client) LacksTerm(n Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.tree.LacksTerm(n.shard())
+}
+
 // goesByNoClock reports whether each read of an open file must ask its shard.
 // Nobody changes a snapshot. A write lease is no proof, since a fence may have ended it.
 func (c *Client) goesByNoClock(n *inode) bool {

@@ -27,6 +27,7 @@ import (
 //  4. An open that has made a file goes on to check its permissions. The answer to the create will do for that.
 //
 // A mount that does trust its clocks walks so too, since its operator can be wrong, unless the call is known to lead to no change by a name.
+// At a shard that refuses it a term, it walks in those calls as well.
 
 // maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
 const maxWalkers = 256
@@ -44,7 +45,7 @@ type walker struct {
 	watch   caller.Watch
 	used    time.Time
 
-	mayChange bool // Its present call may lead to a change. Only a mount that trusts its clocks sets it.
+	mustHear bool // Its present call may lead to a change, or has no term to go by. Only a mount that trusts its clocks sets it.
 }
 
 // walkers has the threads that are between two requests.
@@ -123,7 +124,7 @@ func (all *walkers) put(thread uint32, w *walker) {
 
 // needsWalk reports whether the request's answer depends on hearing from a shard.
 func (r *request) needsWalk() bool {
-	return r.node.ID.Snapshot == 0 && (!r.client.TrustsClocks() || r.caller.Pid == 0 || r.ownWalker().mayChange)
+	return r.node.ID.Snapshot == 0 && (!r.client.TrustsClocks() || r.caller.Pid == 0 || r.ownWalker().mustHear)
 }
 
 // ownWalker returns that of the request's thread.
@@ -134,7 +135,8 @@ func (r *request) ownWalker() *walker {
 	w := r.walkers.take(r.caller.Pid)
 	if r.walker = w; r.client.TrustsClocks() {
 		call := w.watch.SystemCall(r.caller.Pid)
-		if w.mayChange = !call.OnlyLooks() && (r.node.ID.IsDir() || !call.UsesContents()); !w.mayChange {
+		w.mustHear = (!call.OnlyLooks() || r.client.LacksTerm(r.node.ID)) && (r.node.ID.IsDir() || !call.UsesContents())
+		if !w.mustHear {
 			w.checked, w.found, w.made = nil, nil, nil
 		}
 	}

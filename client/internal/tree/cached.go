@@ -20,6 +20,8 @@ func (t *Tree[I]) consult(ctx context.Context, r reading, find func() (metacache
 		} else if t.mayUse(r, from.Source) {
 			t.noteUse(r, from)
 			return true, nil
+		} else if r.walk == nil && t.LacksTerm(from.Source) {
+			return false, nil // No renewal would help.
 		}
 		if err := t.renew(ctx, from.Source, r.walk); err != nil {
 			return false, err

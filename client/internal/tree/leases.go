@@ -11,10 +11,19 @@ import (
 
 // These keep the metadata cache in step with the shards' read leases (R17).
 
+// termlessFor is how long a client does without a term after a shard has refused one, as it does to a holder that has been late.
+const termlessFor = 5 * time.Second
+
+// LacksTerm reports whether the client takes only leases without a term at a shard. Reads there are cheaper in a Walk.
+func (t *Tree[I]) LacksTerm(shard realm.Shard) bool {
+	at, refused := t.refused[shard]
+	return t.config.Term == 0 || refused && time.Since(at) < termlessFor
+}
+
 // Claim returns what a request tells a shard about the cache.
 func (t *Tree[I]) Claim(shard realm.Shard, tick uint64) *pb.LeaseClaim {
 	claim := t.cache.Claim(shard, tick)
-	claim.Termless = t.config.Term == 0
+	claim.Termless = t.LacksTerm(shard)
 	// In the second half of a term, a lookup should start the next one.
 	claim.InTerm = !claim.Termless && t.cache.RanSince(shard, time.Now().Add(t.config.Term/2))
 	return claim
@@ -41,6 +50,11 @@ func (t *Tree[I]) acceptLeases(q Query, news *pb.Leases) metacache.Answer {
 		return q.cache.InSnapshot(q.snapshot)
 	} else if !q.InSession {
 		return metacache.Answer{}
+	}
+	if q.Termless && t.config.Term > 0 {
+		q.At = time.Time{} // The answer starts no term.
+	} else if news == nil && q.cache == t.cache {
+		t.refused[q.Shard] = time.Now()
 	}
 	t.hearRecalls(q.cache, q.Shard, news)
 	return q.cache.Accept(q.Shard, metacache.Request{Tick: q.Tick, At: q.At}, news)

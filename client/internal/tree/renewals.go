@@ -3,7 +3,6 @@ package tree
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -73,9 +72,7 @@ func (t *Tree[I]) renewAtOnce(ctx context.Context, left []*renewal) []*renewal {
 		shards = append(shards, r.shard)
 	}
 	t.host.RenewAtOnce(ctx, shards, func(leases *pb.Leases, q Query) {
-		if t.config.Term > 0 {
-			q.At = time.Time{} // Such a renewal starts no term.
-		}
+		q.Termless = true
 		t.acceptLeases(q, leases)
 		i := slices.IndexFunc(left, func(r *renewal) bool { return r.shard == q.Shard })
 		t.endRenewal(left[i])

@@ -60,6 +60,7 @@ type Tree[I HostInode] struct {
 	cache     *metacache.Cache
 	renewals  map[realm.Shard][]*renewal // Under way, oldest first.
 	crossings map[ID][]crossing
+	refused   map[realm.Shard]time.Time // When each last refused a term.
 }
 
 // New returns an empty Tree.
@@ -81,13 +82,16 @@ func (t *Tree[I]) SetCacheBytes(limit int64) {
 
 // ResetCache replaces the metadata cache, at the end of a session or an era. Answers that are still
 // on their way fill only the old one.
-func (t *Tree[I]) ResetCache() { t.cache = metacache.New(t.config.CacheBytes, t.config.Term) }
+func (t *Tree[I]) ResetCache() {
+	t.cache, t.refused = metacache.New(t.config.CacheBytes, t.config.Term), map[realm.Shard]time.Time{}
+}
 
 // Query is one read of a shard's records.
 type Query struct {
 	Stamp
 	Shard     realm.Shard
 	InSession bool // The host sets this if the read may pin or lease what it finds.
+	Termless  bool // And this if its claim asks for no term.
 
 	snapshot uint64
 	cache    *metacache.Cache // As it was when the query was sent.

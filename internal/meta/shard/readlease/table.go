@@ -173,7 +173,7 @@ type Answer struct {
 }
 
 // Begin starts a session's new term. No later leader may have made its table before
-// the request came, and the caller must not have read any record yet. Begin returns nil if the session is banned.
+// the request came, and the caller must not have read any record yet. Begin returns nil if a banned session asks for a term.
 func (t *Table) Begin(session realm.Session, credential uint64, claim *pb.LeaseClaim, index uint64) *Answer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -184,18 +184,20 @@ func (t *Table) Begin(session realm.Session, credential uint64, claim *pb.LeaseC
 		t.holders[session] = h
 	}
 	t.acknowledgeLocked(h, claim)
-	if now.Before(h.bannedUntil) {
+	switch {
+	case claim.Termless: // It makes no change wait longer, so even a late holder may have it.
+		if now.After(h.termEnd) {
+			h.termEnd = now
+		}
+	case now.Before(h.bannedUntil):
 		return nil
-	}
-	// A holder that kept renewing without acknowledging could hold up one change after another.
-	if slices.ContainsFunc(h.recalls, (*recall).isAwaited) {
+	case slices.ContainsFunc(h.recalls, (*recall).isAwaited):
+		// A holder that kept renewing without acknowledging could hold up one change after another.
 		return &Answer{table: t, holder: h, noTerm: true}
+	default:
+		h.termEnd = now.Add(wire.LeaseTerm)
 	}
-	wasRunning := now.Before(h.termEnd)
-	h.termEnd, h.tick = now.Add(wire.LeaseTerm), max(h.tick, claim.Tick)
-	if claim.Termless && !wasRunning {
-		h.termEnd = now
-	}
+	h.tick = max(h.tick, claim.Tick)
 	if len(h.leases) >= maxPerHolder {
 		t.shedLocked(h, index, now)
 	}
