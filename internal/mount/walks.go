@@ -58,11 +58,11 @@ type walkers struct {
 	hiddenWalks uint64     // How many have begun.
 }
 
-// hiddenWalk is the start of a walk of a caller in another pid namespace. All those are thread 0. For rule 1, each node
+// hiddenWalk is a walk of a caller in another pid namespace. All those are thread 0. For rule 1, each node
 // keeps the newest one that has ended with an answer about its attributes. A caller's own has, so that one is as new.
 // A walk that is still waiting, or that began elsewhere, would cost the caller a second round trip.
 type hiddenWalk struct {
-	start  client.Walk
+	walk   client.Walk
 	number uint64
 }
 
@@ -73,7 +73,7 @@ func (r *request) beginHiddenWalk() *hiddenWalk {
 	return &hiddenWalk{r.client.BeginWalk(r.node.ID), r.walkers.hiddenWalks}
 }
 
-// putHidden must precede the answer to the request for attributes.
+// putHidden must precede the answer to the request for attributes. The walk must not change afterwards.
 func (all *walkers) putHidden(n *node, w *hiddenWalk) {
 	all.hiddenMu.Lock()
 	defer all.hiddenMu.Unlock()
@@ -88,7 +88,7 @@ func (r *request) continueHiddenWalk() client.Walk {
 	if r.node.hiddenWalk == nil { // The program before a remount has given the attributes.
 		return r.client.BeginWalk(r.node.ID)
 	}
-	return r.node.hiddenWalk.start
+	return r.node.hiddenWalk.walk
 }
 
 func (all *walkers) take(thread uint32) *walker {
@@ -150,7 +150,7 @@ func (r *request) attrContext() context.Context {
 	}
 	if r.caller.Pid == 0 {
 		r.hiddenWalk = r.beginHiddenWalk()
-		return new(r.hiddenWalk.start).Context(r.ctx)
+		return r.hiddenWalk.walk.Context(r.ctx)
 	}
 	w := r.ownWalker()
 	if !w.continuesAt(r) {

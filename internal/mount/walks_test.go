@@ -1,13 +1,16 @@
 package mount
 
 import (
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // containedMount sees all its callers as thread 0. The test plays the kernel.
@@ -15,6 +18,7 @@ type containedMount struct {
 	sharedMount
 	fs    *fileSystem
 	other *client.Client
+	net   *simnet.Net
 }
 
 func withContainedMount(t *testing.T, test func(containedMount)) {
@@ -22,7 +26,7 @@ func withContainedMount(t *testing.T, test func(containedMount)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := sim.Start(t, sim.Options{Shards: 1})
 		c := cluster.Connect("mount")
-		test(containedMount{sharedMount{t, c}, &fileSystem{ctx: t.Context(), client: c, kernel: &device.Device{}}, cluster.Connect("other")})
+		test(containedMount{sharedMount{t, c}, &fileSystem{ctx: t.Context(), client: c, kernel: &device.Device{}}, cluster.Connect("other"), cluster.Net})
 	})
 }
 
@@ -67,6 +71,30 @@ func TestAHiddenCallerDoesNotWaitForTheWalksOfOthers(t *testing.T) {
 			waiting.attrContext()
 			m.wantReads("a lookup", 0, func() { m.lookup(root, ".snap") })
 			waiting.end()
+		}
+	})
+}
+
+// It has no session, and so no leases, until its writer has been told.
+func TestAHiddenCallerOfAFencedMountReadsADirectoryOnceForAStep(t *testing.T) {
+	withContainedMount(t, func(m containedMount) {
+		root := m.in(".").node
+		file, err := m.FS().Open(m.Context(), "frame", os.O_WRONLY|os.O_CREATE, 0o644)
+		m.ok(err)
+		m.net.Pause("mount")
+		_, err = file.WriteAt(m.Context(), []byte("lost"), 0)
+		m.ok(err)
+		time.Sleep(2 * wire.FenceAfter)
+		m.net.Resume("mount")
+		time.Sleep(5 * time.Second)
+		for _, mode := range []uint32{0o700, 0o750} {
+			_, err = m.other.SetAttr(m.Context(), root.ID, client.AttrChange{Mode: &mode})
+			m.ok(err)
+			m.wantReads("the step", 1, func() {
+				if m.getAttr(root); m.lookup(root, ".snap").Mode&0o777 != mode {
+					m.Error("it has given the old mode")
+				}
+			})
 		}
 	})
 }
