@@ -503,10 +503,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A full cluster with a dead store could not accept its recovery](bug-upkeep-full-cluster-cannot-accept-or-remove.md) | Fixed |
 | [After a restore with other stores, mounts waited and nothing said why](bug-upkeep-restore-hangs-after-stores-were-replaced.md) | Fixed |
 | [A directory that came back was listed as empty](bug-fix3-returned-directory-is-dead.md) | Fixed |
-| [A task exits with 0 after writing a moved-in frame in a replaced live directory](bug-fix3-moved-in-frame-in-a-replaced-live-directory-exits-0.md) | Open |
-| [On a container's mount, a task that only read fails for another's write](bug-fix3-reading-task-fails-for-anothers-write.md) | Open |
-| [On a container's mount, a diff by root of a user namespace misjudges its groups](bug-fix3-rootless-root-diff-misjudges-groups.md) | Open |
-| [Many plain `ln` mark an open file as deleted](bug-fix3-ln-marks-an-open-file-deleted.md) | Open |
+| [A task exits with 0 after writing a moved-in frame in a replaced live directory](bug-fix3-moved-in-frame-in-a-replaced-live-directory-exits-0.md) | Fixed |
+| [On a container's mount, a task that only read fails for another's write](bug-fix3-reading-task-fails-for-anothers-write.md) | Partly fixed |
+| [On a container's mount, a diff by root of a user namespace misjudges its groups](bug-fix3-rootless-root-diff-misjudges-groups.md) | Fixed |
+| [Many plain `ln` mark an open file as deleted](bug-fix3-ln-marks-an-open-file-deleted.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |
 | [`status` said healthy until a meta stopped for lack of room](bug-full-meta-is-healthy.md) | Fixed |
 | [The remains of a snapshot show directories that it never had](bug-remains-show-older-directories.md) | Fixed |

@@ -11,6 +11,7 @@
 **Fix** A directory that comes back to a name gets the node that it had there, if the kernel still has it. That also restores its locks, and others' working directories.
 The task's paths end at the bind, so its next use sends a guide to look the name up.
 
-**Cost** A nested task that is already running is still killed by that outsider's lookup, since the kernel takes its binds away at once. It fails, and can be run again. A `remount` forgets the former nodes.
+**Cost** A nested task that is already running is still killed by that outsider's lookup, since the kernel takes its binds away at once. It fails, and can be run again.
+Root's nested task on the same directory survived, since it takes the outer bind away first. A user's cannot, and so has the real directory as its mount point. A `remount` forgets the former nodes.
 
 **Test** `TestADirectoryThatComesBackHasItsLocksAndItsPath`.

@@ -16,3 +16,4 @@ If the mount gets a processor only after both have been reaped, it sees the same
 **Test** `TestAWriterThatDiesAfterItsUnmappingLeavesItsFileFinished` in internal/lab/e2e/mounts, which is marked.
 
 **A second reader** (a model) accepts that only for a process with no other file open on the mount. With one, the RELEASE comes before or after the dying process's FLUSH, which could tell the two apart.
+By reading, that order holds only for a single thread. Of several, one can drop the mappings and end before another closes the files, so the RELEASE of half a cache would come first too. It was not built.

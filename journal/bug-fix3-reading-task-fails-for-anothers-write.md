@@ -1,11 +1,20 @@
 # On a container's mount, a task that only read fails for another's write
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** An independent tester of a fix (a model).
 
 **Seen** The task had read a file that another program then wrote, and its live directory was moved. ced2b657 let it pass.
 
-**Cause** Every task that has looked a file up counts as the author of a hidden write. Blaming only those that may have the descriptor has not been tried.
+**Cause** Every task that had looked a file up counted as the author of a hidden write.
 
-**Test** The marked reproducer of this name.
+**Fix** An open counts only once it is not sent back, and its second walk shows whose it is. If several may still be the author, the mount asks the host's procfs whether the caller has the task's views among its mounts.
+
+**Cost** A search of the host's threads for each such change. Beside a stalled call of the same user, the true author waits 2 s, once for each live directory.
+
+**What failed** One question about all the tasks together. Any stalled call on the machine left it open, and all were blamed.
+
+**What is left** Without the host's procfs, or while the reader has a stalled call, nothing tells its lookup from the one that began the change. The task then fails, which is the safe side.
+Sending every open of two tasks back was not tried: two that race could both use up their second walks.
+
+**Test** `TestOnlyTheWriterOfAFileFailsWhenItsLiveDirectoryIsReplaced`. `TestATaskThatOnlyReadSucceedsWithoutTheHostsProcfs` is marked.

@@ -101,7 +101,7 @@ func (l *lobby) mayUseStandIn(in *fuse.InHeader) bool {
 }
 
 // wouldWalkAgain is false of the calls that make or remove a name. The kernel passes on their last lookup's ESTALE.
-func wouldWalkAgain(call caller.SystemCall) bool { return call.OnlyLooks() || !call.MayRename() }
+func wouldWalkAgain(call caller.SystemCall) bool { return call.OnlyLooks() || call.UsesWhatItFinds() }
 
 func (l *lobby) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.OpenDir(interrupt, in, out) })

@@ -38,13 +38,13 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	}
 	if !r.node.ID.ReadOnly() {
 		r.ignoresLocks = in.Flags&openFlags == syscall.O_RDONLY
-		if r.attribute(0); in.Flags&openFlags != syscall.O_RDONLY {
-			r.noteChangeBelow()
-		}
+		r.attribute(0)
 		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
 			return fuse.Status(syscall.ESTALE)
 		} else if r.isSentBack(in.Flags) {
 			return r.sendBack()
+		} else if in.Flags&openFlags != syscall.O_RDONLY {
+			r.noteChangeBelow()
 		}
 	}
 	return r.endOpen(r.open(in, out))

@@ -189,6 +189,23 @@ func (r *request) findOrigin(handle uint64) *client.Origin {
 	return origin
 }
 
+// withoutBystanders takes some tasks of a hidden caller's origin. It leaves out those that the host's procfs shows the caller not to be in.
+func (r *request) withoutBystanders(suspects []*task) []*task {
+	if len(suspects) == 0 || !r.origin.Outside && len(suspects) == 1 && len(suspects[0].origin.Tasks) == len(r.origin.Tasks) {
+		return suspects
+	}
+	areBystanders := func(limit time.Duration, some ...*task) bool {
+		views := r.tasks.viewNames(some)
+		may, known := r.ask(limit, func(t caller.Thread) bool { return t.MayHaveBound(r.tasks.gatePrefix, views) })
+		return known && !may
+	}
+	if len(suspects) > 1 && areBystanders(briefly, suspects...) { // This only saves time.
+		return nil
+	}
+	deadline := time.Now().Add(patiently)
+	return slices.DeleteFunc(suspects, func(t *task) bool { return areBystanders(max(briefly, time.Until(deadline)), t) })
+}
+
 // renewIfAmbiguous is for an open that may lead to writes. If it may be a task's or an outsider's, the file gets a new
 // node, and the kernel's second walk shows whose it is. Otherwise a task's loss could leave the mount stuck.
 func (r *request) renewIfAmbiguous() (walkAgain bool) {

@@ -160,6 +160,20 @@ func (all *tasks) source(uid uint32, dir *node, at place) (source, bool) {
 	return source{}, false
 }
 
+// viewNames returns the names of those sources that only these tasks bind.
+func (all *tasks) viewNames(some []*task) (names []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, t := range some {
+		for name, s := range t.sources {
+			if s.view != nil {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
 // hasMostPinsLocked reports whether a user's tasks read so many snapshots besides this one that they must leave the rest to other users.
 func (all *tasks) hasMostPinsLocked(uid uint32, snapshot uint64) bool {
 	others := map[uint64]bool{}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"syscall"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // The names of a view never change (views.go), but any client can move or replace the live directory behind one. The view cannot follow the
@@ -110,16 +110,35 @@ func (r *request) noteChangeBelow() {
 	if len(r.origin.Tasks) == 0 {
 		return
 	}
-	authors := r.node.finders.all() // A hidden caller may be any of them.
-	if caller.IsVisible(r.caller.Pid) {
+	way, isVisible := r.table.WithAllAbove(r.node), caller.IsVisible(r.caller.Pid)
+	suspects := r.node.finders.all() // A hidden caller may be any of them.
+	if isVisible {
 		t, _ := r.callersTask()
-		authors = []*task{t}
+		suspects = []*task{t}
 	}
-	for n, depth := r.node, 0; n != nil && depth <= realm.MaxDepth; n, depth = r.table.Parent(n), depth+1 {
-		for _, t := range append(authors, n.task.Load()) {
-			if t != nil && slices.Contains(t.live, n.ID.Ino) {
-				t.changedBelow.LoadOrStore(n.ID, true)
+	for _, n := range way {
+		if t := n.task.Load(); !slices.Contains(suspects, t) {
+			suspects = append(suspects, t)
+		}
+	}
+	news := map[*task][]client.Node{}
+	for _, t := range suspects {
+		if t == nil || t.Ended() || !slices.Contains(r.origin.Tasks, t.Task) {
+			continue
+		}
+		for _, n := range way {
+			if _, isNoted := t.changedBelow.Load(n.ID); !isNoted && slices.Contains(t.live, n.ID.Ino) {
+				news[t] = append(news[t], n.ID)
 			}
+		}
+	}
+	authors := slices.Collect(maps.Keys(news))
+	if !isVisible {
+		authors = r.withoutBystanders(authors)
+	}
+	for _, t := range authors {
+		for _, dir := range news[t] {
+			t.changedBelow.Store(dir, true)
 		}
 	}
 }

@@ -159,13 +159,22 @@ func (c SystemCall) Opens() bool {
 	return isOpen || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE || c.Number == unix.SYS_MOUNT
 }
 
+// UsesWhatItFinds reports whether the call is known to look at, open, run or connect to what a path leads to.
+func (c SystemCall) UsesWhatItFinds() bool {
+	switch c.Number {
+	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_EXECVE:
+		return true
+	}
+	return c.IsStat() || c.Opens() || c.ChecksEveryStep()
+}
+
 // MayRename is false only of the calls that are known to be no rename. A 32-bit program has other numbers.
 func (c SystemCall) MayRename() bool {
 	switch c.Number {
-	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_EXECVE:
-		return false
+	case Unknown.Number, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, oldRename, unix.SYS_IO_URING_ENTER:
+		return true
 	}
-	return !c.IsStat() && !c.Opens() && !c.ChecksEveryStep()
+	return c.MayBeNarrow && !c.UsesWhatItFinds()
 }
 
 // ChangesByPath reports whether the call is known to change what a path leads to.

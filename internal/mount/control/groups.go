@@ -90,11 +90,21 @@ func Groups() []int {
 	return slices.Compact(groups)
 }
 
+// isTrueRoot is false of root of a user namespace, who may be an ordinary user to a mount.
+func isTrueRoot() bool {
+	if os.Geteuid() != 0 {
+		return false
+	}
+	ids, _ := os.ReadFile("/proc/self/uid_map") // A needless proof does no harm.
+	return slices.Equal(strings.Fields(string(ids)), []string{"0", "0", "4294967295"})
+}
+
 // prove returns the token, and for a change why the mount could not be proved writable. A
 // group's proof that fails only leaves the caller with fewer rights.
 func prove(dir *os.File, change bool) (token uint64, readOnly error) {
 	var groups []int
-	if os.Geteuid() != 0 {
+	needsGroups := !isTrueRoot()
+	if needsGroups {
 		groups = Groups()
 	}
 	if !change && len(groups) == 0 {
@@ -114,7 +124,9 @@ func prove(dir *os.File, change bool) (token uint64, readOnly error) {
 	}
 	proved := slices.DeleteFunc(groups, func(group int) bool { return Claim{Group: uint32(group), Token: token}.make(snap) != nil })
 	held, _ := os.Getgroups()
-	if os.Geteuid() != 0 && len(proved) < len(held) && slices.ContainsFunc(held, func(group int) bool { return !slices.Contains(proved, group) }) {
+	// The mount knows the first group, which a namespace may call 0.
+	isUnknown := func(group int) bool { return !slices.Contains(proved, group) && (group != 0 || os.Getegid() != 0) }
+	if needsGroups && len(proved) < len(held) && slices.ContainsFunc(held, isUnknown) {
 		_ = Claim{Group: Unproved, Token: token}.make(snap) // Its lookup is enough.
 	}
 	return token, readOnly

@@ -363,14 +363,28 @@ func (t *Table[N]) DirsAbove(file client.Node) (dirs map[uint64]bool, known bool
 		pending = append(pending, n.inode())
 	}
 	dirs = map[uint64]bool{}
+	for _, dir := range aboveLocked(pending...) {
+		dirs[dir.inode().ID.Ino] = true
+	}
+	return dirs, dirs[client.Root.Ino]
+}
+
+// WithAllAbove returns a node, and those of all the directories through which the kernel has reached it.
+func (t *Table[N]) WithAllAbove(n N) []N {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return append(aboveLocked(n.inode()), n)
+}
+
+func aboveLocked[N any](pending ...*Inode[N]) (dirs []N) {
 	for seen := map[*Inode[N]]bool{}; len(pending) > 0; pending = pending[1:] {
 		for _, d := range pending[0].names {
 			if !seen[d.dir] {
-				seen[d.dir], dirs[d.dir.ID.Ino], pending = true, true, append(pending, d.dir)
+				seen[d.dir], dirs, pending = true, append(dirs, d.dir.self), append(pending, d.dir)
 			}
 		}
 	}
-	return dirs, dirs[client.Root.Ino]
+	return dirs
 }
 
 // IsIn reports whether the kernel is sure to have a directory's node under the given parent.

@@ -38,7 +38,12 @@ func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	needProcfs(t)
-	playAll(t, scenario{"links", testManyLinks})
+	playAll(t, scenario{"links", testManyLinks}, scenario{"by-path", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, `echo code >program; exec 9<program
+			for i in {1..25}; do ln program $i; done
+			chmod +x program; chown 1 program; rm 1; ls -l program; realpath program
+			[[ $(readlink /proc/self/fd/9) == "$PWD/program" ]]`)
+	}})
 }
 
 func TestAnOpenFileWithManyLinksKeepsItsPathInAContainer(t *testing.T) {

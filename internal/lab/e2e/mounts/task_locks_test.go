@@ -119,3 +119,44 @@ func TestADirectoryThatComesBackHasItsLocksAndItsPath(t *testing.T) {
 		task.finish(0, "")
 	}})
 }
+
+func TestOnlyTheWriterOfAFileFailsWhenItsLiveDirectoryIsReplaced(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	movedIn := scenario{"moved-in", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, "mkdir staging out; : >staging/frame")
+		labtest.Shell(t, d.b, "mv staging/frame out")
+		writer := startPinned(t, "--live", d.a+"/out")
+		writer.do("exec 3>"+d.a+"/out/frame", "")
+		labtest.Shell(t, d.b, "mv out v1; mkdir out")
+		writer.do("echo pixels >&3", "")
+		writer.finish(125, "was moved")
+	}}
+	closed := scenario{"closed", func(t *testing.T, d dirs) { testReaderBeside(t, d, "echo more >>out/log") }}
+	shared := scenario{"shared", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, "mkdir -p out/assets; printf old >out/log")
+		viewer := startPinned(t, d.a+"/out/assets", "--live", d.a+"/out") // Its directories have nodes of their own.
+		viewer.do("cat "+d.a+"/out/log", "old")
+		reader, writer := startIn(t, d.a+"/out"), startIn(t, d.a+"/out")
+		reader.do("exec 3<log; cat <&3", "old")
+		labtest.Shell(t, d.a, "echo more >>out/log; chmod 600 out/log")
+		writer.do("exec 3>>log", "")
+		labtest.Shell(t, d.b, "mv out v1; mkdir out")
+		writer.do("echo more >&3", "")
+		writer.finish(125, "was moved")
+		reader.finish(0, "")
+		viewer.finish(0, "")
+	}}
+	t.Run("host", func(t *testing.T) { playAll(t, movedIn, shared) })
+	t.Run("container", func(t *testing.T) { playInContainers(t, movedIn, closed, shared) })
+}
+
+// testReaderBeside takes an outsider's change of a file that a task has read.
+func testReaderBeside(t *testing.T, d dirs, change string) {
+	labtest.Shell(t, d.b, "mkdir out; printf old >out/log")
+	reader := startIn(t, d.a+"/out")
+	reader.do("cat log", "old")
+	labtest.Shell(t, d.a, change)
+	labtest.Shell(t, d.b, "mv out v1")
+	reader.finish(0, "")
+}

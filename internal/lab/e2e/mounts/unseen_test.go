@@ -267,8 +267,9 @@ func TestADiffFailsThatDependsOnGroupsWhichNobodyCanName(t *testing.T) {
 	playInContainers(t, scenario{"diff", func(t *testing.T, d dirs) {
 		labtest.Shell(t, d.a, `diff() { setpriv --reuid 1001 --regid 1001 --groups 4000 "$@" `+labtest.Binary(t)+` snapshot diff . s 2>&1; }
 			mkdir -m 770 team; chgrp 4000 team; mkdir .snap/s; touch open
-			[[ $(diff unshare --map-current-user) == *open* ]]
+			[[ $(diff unshare --map-current-user) == *open* && $(diff unshare --map-root-user) == *open* ]]
 			touch team/new
-			[[ $(diff) == *team/new* && $(diff unshare --map-current-user) == *"cannot tell"* ]]`)
+			[[ $(diff) == *team/new* && $(diff unshare --map-current-user) == *"cannot tell"* ]]
+			[[ $(diff unshare --map-root-user) == *"cannot tell"* ]]`)
 	}})
 }
