@@ -337,9 +337,6 @@ func (p *planner) rebalance() {
 		load, capacity = load+s.load, capacity+s.capacity()
 	}
 	high, low := load/capacity*(1+tolerance), load/capacity*(1-tolerance)
-	// Moving groups that are nearly empty would even out little, and could gather
-	// them all, with their coming writes, on a few stores.
-	slight := load / float64(Replicas*len(p.groups)) / 4
 	least := slices.MinFunc(p.working, func(a, b *store) int { return cmp.Compare(a.burden(0), b.burden(0)) }).burden(0)
 	reachable := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return s.Complainers > 0 })
 	for g := range p.paced {
@@ -353,7 +350,7 @@ func (p *planner) rebalance() {
 		}) {
 			leaver := p.store(member)
 			evens := func(before, after float64) bool {
-				return weight >= slight && (leaver.burden(0) > high || before < low) && after*worthMoving < leaver.burden(-weight)
+				return weight >= p.slight && (leaver.burden(0) > high || before < low) && after*worthMoving < leaver.burden(-weight)
 			}
 			if !evens(least, least) {
 				continue
@@ -378,9 +375,13 @@ func (p *planner) rebalance() {
 // choose returns the best store to take a member's place, or nil if none has room.
 func (p *planner) choose(g *group, leaver uint32, among []*store, room func(*store) uint64) (best *store) {
 	rest, weight, fewest := g.beside(leaver), p.weight(g), 0
+	cost := func(s *store) float64 { return s.burden(weight) }
+	if g.set == nil && weight < p.slight {
+		cost = (*store).crowding
+	}
 	for _, s := range among {
 		neighbours := p.neighbours(s, rest)
-		better := best == nil || neighbours < fewest || neighbours == fewest && s.burden(weight) < best.burden(weight)
+		better := best == nil || neighbours < fewest || neighbours == fewest && cost(s) < cost(best)
 		// A former member that is full has most likely been replaced for that.
 		if !better || slices.Contains(g.Members, s.Id) || s.Full && slices.Contains(g.Former, s.Id) {
 			continue

@@ -26,6 +26,9 @@ type planner struct {
 	moving      int     // Groups that are being copied to a new member.
 	empty       bool    // No store is known to hold anything, so a move costs nothing.
 	emptyWeight float64 // What a group weighs beyond its bytes.
+	// slight is the weight below which a group evens out little. Placed by weight, such groups would
+	// gather on a few stores, with their coming writes, and pass for data that those do not have.
+	slight float64
 }
 
 type store struct {
@@ -76,6 +79,9 @@ func newPlanner(m *Map, health map[uint32]Health) *planner {
 	idle := m.Idle(func(id uint32) *pb.StoreStatus { return health[id].Status })
 	for _, set := range m.Sets {
 		p.surveySet(set, idle[set.ID()])
+	}
+	for _, s := range p.working {
+		p.slight += s.load / float64(Replicas*max(len(p.groups), 1)) / 4
 	}
 	for _, s := range p.stores {
 		// One that has groups may hold anything until it has reported.

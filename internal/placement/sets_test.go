@@ -83,6 +83,28 @@ func TestColumnsStayApartAndEvenThroughALossADrainAndGrowth(t *testing.T) {
 	d.wantSetsApart()
 }
 
+func TestEmptyGroupsDoNotGatherOnAStoreThatHoldsLess(t *testing.T) {
+	d := newArchive(t)
+	const light = 48
+	for _, set := range d.Sets {
+		if slices.ContainsFunc(set, func(column *pb.Group) bool { return column.Members[0] == light }) {
+			for _, column := range set {
+				d.bytes[column.Id] = 0
+			}
+		}
+	}
+	before := d.loads()[light-1]
+	d.silent[1], d.silent[2], d.silent[3] = true, true, true
+	d.change = func(id uint32, status *pb.StoreStatus) {
+		if id == light { // It has no room for a column, and so stays the lightest.
+			status.FreeBytes, status.RoomBytes = 1<<20, 1<<20
+		}
+	}
+	if d.settle(); d.loads()[light-1] > before+groupsPerStore/4 {
+		t.Errorf("one of 45 stores had %d groups, and has %d after the loss of three", before, d.loads()[light-1])
+	}
+}
+
 func TestASetWithNoParityToSpareDoesNotWaitForItsStores(t *testing.T) {
 	d := newArchive(t)
 	d.policy.OutAfter = time.Hour
