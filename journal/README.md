@@ -835,7 +835,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Partly fixed |
 | [A task that read in its renamed live directory unmounted what others had there](bug-connector-displaced-task-unmounts-for-everybody.md) | Fixed |
-| [On a container's mount, a bystander made reads fail in a removed directory](bug-connector-bystander-fails-reads-in-a-removed-directory.md) | Fixed |
+| [On a container's mount, a bystander made reads fail in a removed directory](bug-connector-bystander-fails-reads-in-a-removed-directory.md) | Partly fixed |
 | [After its live directory was moved away and back, a task could not pin again](bug-connector-task-loses-its-path-after-an-undone-move.md) | Fixed |
 | [A task that wrote its open frame in a replaced live directory exited with 0](bug-connector-frame-in-a-replaced-live-directory-exits-0.md) | Fixed |
 | [`getxattr` gives the former ACL of a mount's top or a `--live` directory](bug-connector-mount-point-keeps-an-old-acl.md) | Open |
@@ -858,3 +858,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [One lost file made a mount list nothing of its directory in remains](bug-fix-remains-hide-their-kept-directories.md) | Fixed |
 | [While a shot had remains, no later snapshot of it could be checked](bug-fix-remains-break-the-check-of-later-snapshots.md) | Fixed |
 | [A user's name for a directory locked out limited credentials](bug-ledger-name-of-a-directory-locks-out-a-credential.md) | Fixed |
+| [An overloaded meta fences a dead client late](bug-overloaded-meta-fences-late.md) | Open |
+| [In a container, a program must hear of a lost store on each of its descriptors](bug-unseen-mapper-must-hear-on-each-descriptor.md) | Open |
+| [On a container's mount that waits for its servers, the second program to look up a name cannot be killed](bug-unseen-early-lookup-cannot-be-killed.md) | Open |
+| [A paused meta can delay a save for over a second](bug-paused-leader-delays-a-save-past-a-second.md) | Open |
+| [A context can have more than seven bytes](bug-context-has-over-seven-bytes.md) | Open |
+| [Empty groups gathered on the store that held least](bug-empty-groups-gather-on-one-store.md) | Fixed |

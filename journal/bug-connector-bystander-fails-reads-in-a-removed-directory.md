@@ -1,6 +1,6 @@
 # On a container's mount, a bystander made reads fail in a removed directory
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** An independent tester of the connectors (a model). It was in no release.
 
@@ -13,4 +13,4 @@
 Another tester (a model) found that a shell's background job has that directory too. So the mount also reads how the change's paths begin, and passes over absolute ones.
 A read that meets the same user's change by a relative path there can still be refused with it.
 
-**Test** `TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory`.
+**Test** `TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory`. `TestAChangeByARelativePathFailsNoUnseenReadInARemovedDirectory` is marked.

@@ -19,6 +19,7 @@ A second process that sends the notifications can be paused too. A timer in the 
 
 **Fix** The option's code, the client's loans, and their tests and promises (S54, S68) are deleted. The flag is still read, as `--read-leases`, because `realmfs remount` passes on a running mount's arguments.
 The last release takes back all that the kernel keeps before it hands over. It also hands over which directories a pause may have let somebody enter by an old name. That is dropped, so such a process, which got ESTALE before, is then in a directory that has been renamed.
+A script that paused such a mount during a rename did not get a process in by the old name, so this is known only from reading.
 
 **Test** `TestTheKernelAsksForEveryLiveNameWhateverTheOptions` in `internal/lab/e2e/mounts`, which fails on ced2b657.
 

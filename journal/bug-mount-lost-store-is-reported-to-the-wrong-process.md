@@ -8,7 +8,7 @@ Conversely, a process that had mapped a file twice had EIO from `msync`, and the
 **Cause** The loss was held against the handle of the write-back. The kernel uses the one that was mapped last, whoever has stored.
 
 **Fix** It is held against every handle of the file that could be mapped. A process that has an error on one of them has heard for all of its own (`File.MappedBy`).
-A mount that cannot see its callers, as in a container, still goes by the one handle.
+A mount that cannot see its callers, as in a container, [wants an error on each handle](bug-unseen-mapper-must-hear-on-each-descriptor.md) (`TestTheLossOfAStoreIsReportedToEachUnseenProcessToo`).
 
 **Test** `TestTheLossOfAStoreIsReportedToEachProcessThatMayHaveMadeIt` in `internal/lab/e2e/mounts/fence_test.go`. Both cases fail without the fix.
 

@@ -10,6 +10,6 @@
 
 **What failed** Sending every call back: `mkdir` then failed.
 
-**Second fix** A traced call that could not be sent back gets no stand-in, and so waits before its lookup. By reading, a caller that cannot be traced still waits in its lookup. No test shows that.
+**Second fix** A traced call that could not be sent back gets no stand-in, and so waits before its lookup. A caller that cannot be traced [still waits in its lookup](bug-unseen-early-lookup-cannot-be-killed.md).
 
 **Test** `TestEachCallerOfAnEarlyMountCanBeKilled`, behind `stat`, `mkdir` and `readlink`.

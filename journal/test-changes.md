@@ -1282,7 +1282,7 @@ Each of these only adds a demand.
 | The witness of `TestLeases` reads through the code that it checks. | Each of its listings and reads must ask a shard. |
 
 A second reader (a model) agreed with this section and the one before. The witness's check is weak for files, whose lookups alone satisfy it.
-It also read "A stricter judge", and found one rule looser: a followed roamer's `OpenLog` or `Append` may now wait beside a paused mount. No roamer of the load makes those calls.
+It also read "A stricter judge", and found one rule looser: a followed roamer's `OpenLog` or `Append` could wait beside a paused mount. That is mended (`TestAFollowedRoamerWaitsForNoLog`).
 
 ## Slow simulations run side by side
 
@@ -1302,19 +1302,9 @@ They have a simulated clock, so their limits, timing and seeds are the same.
 
 ## Tasks' paths, diffs and early lookups
 
-A second reader (a model) found these as strict as before, with three exceptions that have yet to be mended:
-
-- `TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory` no longer has a bystander that does not hold the directory.
-- The successor of the diff's reproducer lacks the case in which an ACL bars the user's group.
-- The successor of the second lookup's reproducer waits far longer than 1.5 s for the kill.
-
-Both reproducers are therefore kept in `testdata/fixed`.
+A second reader (a model) found these as strict as before, with three exceptions. Two have got their cases back: a bystander that does not hold the removed directory, and a diff in which an ACL bars the user's group.
+The successor of the second lookup's reproducer waits far longer than 1.5 s for the kill. Both reproducers are kept in `testdata/fixed`.
 
 ## Drafts that others can read
 
-A second reader (a model) found `drafts_test.go` less strict: another mount may now open a draft, and no test yet shows that a limited mount is refused one. The reader's own runs showed that.
-
-## A test of placement that fails by chance
-
-`TestColumnsStayApartAndEvenThroughALossADrainAndGrowth` failed once in CI's race step, and then in 4 of 2,228 runs that were made to find the cause. A store ends 5.5% below its share, where 5% are promised.
-In the first run that store had 89 groups and columns, so the weight of empty groups has probably taken the place of its bytes. The planner is not yet mended, and the test is unchanged.
+A second reader (a model) found `drafts_test.go` less strict, since another mount may now open a draft. `TestALimitedMountReadsOnlyItsOwnSubtreeOfADraft` makes up for that.

@@ -82,3 +82,21 @@ func TestACheckHeedsAnEarlierSnapshotThatHasYetToGetItsName(t *testing.T) {
 	labtest.Shell(t, show, "rmdir shot/.snap/second; mv shot/* .; rmdir shot; mkdir shot; mv beauty.* shot; mkdir shot/.snap/remade")
 	fails(t, "name a pass that was removed", "snapshot", "frames", shot, "remade", "--range", "1-2")
 }
+
+func TestALimitedMountReadsOnlyItsOwnSubtreeOfADraft(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, TLS: true})
+	show, limited, file := cluster.MountPath(0)+"/show", labtest.Dir(t), filepath.Join(t.TempDir(), "vendor.pem")
+	labtest.Shell(t, cluster.MountPath(0), "mkdir -p show/{vendor,house/given}; touch show/{vendor/own,house/secret,house/given/secret}")
+	succeeds(t, "credential", "issue", "vendor", "--role", "render", "--subtree", "/show/vendor", "--out", file, "--dir", cluster.Dir)
+	background(t, "mount", limited, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", file)
+	awaitText(t, "/proc/self/mounts", limited)
+	draft, err := control.OpenDraft(show, "all", 0)
+	check(t, err)
+	defer draft.Close()
+
+	inDraft := "draft=.snap/" + draft.Snapshot.Name + "\n"
+	labtest.Shell(t, cluster.MountPath(1)+"/show", inDraft+"rm house/given/secret; mv house/given vendor; cat {$draft/house,house/$draft,vendor/given/$draft}/secret")
+	labtest.Shell(t, limited+"/show", inDraft+`cat vendor/$draft/own
+		for place in $draft/house house/$draft vendor/given/$draft; do [[ ! -e $place/secret ]] || exit 1; done`)
+}

@@ -45,6 +45,9 @@ func (j *judge) holdersBefore(e *Event) (mounts []string) {
 	if !w.followed {
 		return slices.Collect(maps.Keys(j.faults.holding))
 	}
+	if e.Kind == OpenLog || e.Kind == Append {
+		return nil
+	}
 	for _, p := range w.processes() {
 		mounts = append(mounts, p.mount)
 	}

@@ -175,6 +175,14 @@ var roamerDelays = []tale{
 	}},
 }
 
+func TestAFollowedRoamerWaitsForNoLog(t *testing.T) {
+	tellTwiceWith(t, []tale{{"P5", "it waits for a faulted mount", func(s *story, bad bool) {
+		s.roamed()
+		s.fault("pause mount", 20, "mount.0")
+		s.stall(s.call("c", Event{Kind: OpenLog, Handle: 3, Path: LogName}), either[Time](bad, 10, 3))
+	}}}, Options{Roamers: true})
+}
+
 func TestRoamersHaveTimeLimitsWhetherFollowedOrNot(t *testing.T) {
 	tellTwice(t, roamerDelays)
 	tellTwiceWith(t, roamerDelays, Options{Roamers: true})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -131,4 +132,22 @@ func TestAHeartbeatHasAConnectionOfItsOwnOnlyWhileThatHelps(t *testing.T) {
 	if n.needsOwnLink(wire.OnTime(t.Context()), ordinary) || own.ctx.Err() == nil {
 		t.Error("it keeps its connection, though it has long been on time")
 	}
+}
+
+func TestAnOverloadedServerFencesADeadClientOnTime(t *testing.T) {
+	known.Bug(t, "overloaded-meta-fences-late", func(t *testing.T) {
+		n, s := New(), &server{budget: budget{background: newBackgroundLine()}}
+		n.own.Store(s)
+		s.callers.Store(manyCallers)
+		var leniency wire.Leniency
+		var silence, passed time.Duration
+		for ; silence < wire.FenceAfter; passed += time.Second {
+			if s.budget.background.behind.note(); !leniency.Excuses(wire.NewNode(n)) {
+				silence += time.Second
+			}
+		}
+		if passed > wire.FenceAfter {
+			t.Errorf("a client is fenced %v after its last call", passed)
+		}
+	})
 }

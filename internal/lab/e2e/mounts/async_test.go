@@ -51,11 +51,13 @@ func TestAnAsynchronousReadSeesManyFilesGrowInAContainer(t *testing.T) {
 
 // startInContainers gives each mount a pid namespace, if root runs it.
 func startInContainers(t *testing.T) *local.Cluster {
-	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
-		if node.Kind == local.Mount && os.Geteuid() == 0 {
-			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
-		}
-	}})
+	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: hideCallers})
+}
+
+func hideCallers(node local.Node, cmd *exec.Cmd) {
+	if node.Kind == local.Mount && os.Geteuid() == 0 {
+		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
+	}
 }
 
 func testAsynchronousRead(t *testing.T, d dirs) {

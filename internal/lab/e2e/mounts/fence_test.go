@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -214,35 +215,55 @@ func testUnheardLosses(t *testing.T, cluster *local.Cluster) {
 func TestTheLossOfAStoreIsReportedToEachProcessThatMayHaveMadeIt(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-	dir := cluster.MountPath(0)
-	prepare := func(writers ...writer) {
-		for _, w := range writers {
-			w.do("sync", fine) // It has truncated the file.
-		}
-		for _, w := range writers {
-			w.do("half", fine)
-			w.do("map", fine)
-			w.do("sync", fine)
-		}
+	t.Run("another process's error does not count", func(t *testing.T) { testAnothersError(t, cluster) })
+	t.Run("one error is enough for all mappings of a process", func(t *testing.T) { testOneError(t, cluster) })
+}
+
+func TestTheLossOfAStoreIsReportedToEachUnseenProcessToo(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	testAnothersError(t, labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: hideCallers}))
+}
+
+func TestOneErrorIsEnoughForAllMappingsOfAnUnseenProcess(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.RacyBug(t, "unseen-mapper-must-hear-on-each-descriptor", func(t *testing.T) {
+		testOneError(t, labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: hideCallers}))
+	})
+}
+
+func mapHalves(writers ...writer) {
+	for _, w := range writers {
+		w.do("sync", fine) // It has truncated the file.
 	}
-	t.Run("another process's error does not count", func(t *testing.T) {
-		first, last := startWriter(t, dir+"/shared"), startWriter(t, dir+"/shared")
-		prepare(first, last)
-		fenceAll(t, cluster)
-		last.do("sync", eio)
-		first.do("store only", fine)
-		first.do("exit", "")
-		wantReset(t, cluster, "/shared"+closedUnheard)
-	})
-	t.Run("one error is enough for all mappings of a process", func(t *testing.T) {
-		w := startWriter(t, dir+"/twice")
-		prepare(w)
-		w.do("map another descriptor", fine)
-		fenceAll(t, cluster)
-		w.do("store", eio)
-		w.do("exit", "")
-		wantChanges(t, dir)
-	})
+	for _, w := range writers {
+		w.do("half", fine)
+		w.do("map", fine)
+		w.do("sync", fine)
+	}
+}
+
+func testAnothersError(t *testing.T, cluster *local.Cluster) {
+	dir := cluster.MountPath(0)
+	first, last := startWriter(t, dir+"/shared"), startWriter(t, dir+"/shared")
+	mapHalves(first, last)
+	fenceAll(t, cluster)
+	last.do("sync", eio)
+	first.do("store only", fine)
+	first.do("exit", "")
+	wantReset(t, cluster, "/shared"+closedUnheard)
+}
+
+func testOneError(t *testing.T, cluster *local.Cluster) {
+	dir := cluster.MountPath(0)
+	w := startWriter(t, dir+"/twice")
+	mapHalves(w)
+	w.do("map another descriptor", fine)
+	fenceAll(t, cluster)
+	w.do("store", eio)
+	w.do("exit", "")
+	wantChanges(t, dir)
 }
 
 // awaitDirty waits until the first mount has accepted so many bytes that it cannot commit.

@@ -238,13 +238,28 @@ func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	needHostProc(t)
+	t.Run("a stranger", func(t *testing.T) { readBesideChange(t, 2078, false, "/") })
+	t.Run("a background job", func(t *testing.T) { readBesideChange(t, 2078, true, "/") })
+}
+
+func TestAChangeByARelativePathFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needHostProc(t)
+	known.RacyBug(t, "connector-bystander-fails-reads-in-a-removed-directory", func(t *testing.T) { readBesideChange(t, 2179, true, "./") })
+}
+
+// readBesideChange stalls a mkdir on another mount, whose path begins with root.
+func readBesideChange(t *testing.T, gid uint32, holdsShot bool, root string) {
 	cluster, paused := startInContainers(t), local.Node{Kind: local.Mount}
 	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
 	shot := holdShot(t, d)
 	check(t, errors.Join(os.RemoveAll(d.a+"/sq1/shot"), cluster.Pause(paused)))
-	bystander := exec.Command("mkdir", d.a+"/other")
-	bystander.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: 2078}}
-	bystander.ExtraFiles = []*os.File{shot} // As a background job has its shell's directory.
+	bystander := exec.Command("mkdir", root+d.a[1:]+"/other")
+	bystander.Dir, bystander.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: gid}}
+	if holdsShot {
+		bystander.ExtraFiles = []*os.File{shot} // As a background job has its shell's directory.
+	}
 	check(t, bystander.Start())
 	defer func() { check(t, errors.Join(cluster.Resume(paused), bystander.Wait())) }()
 	labtest.Eventually(t, time.Minute, func() error {
@@ -255,7 +270,7 @@ func TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory(t *testing.T) {
 	})
 	var err error
 	inBriefThread(func() {
-		err = errors.Join(unix.Setfsgid(2078), syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)))
+		err = errors.Join(unix.Setfsgid(int(gid)), syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)))
 	})
 	check(t, err)
 }
@@ -264,11 +279,15 @@ func TestADiffFailsThatDependsOnGroupsWhichNobodyCanName(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	labtest.NeedTool(t, "setpriv")
+	labtest.NeedTool(t, "setfacl")
 	playInContainers(t, scenario{"diff", func(t *testing.T, d dirs) {
 		labtest.Shell(t, d.a, `diff() { setpriv --reuid 1001 --regid 1001 --groups 4000 "$@" `+labtest.Binary(t)+` snapshot diff . s 2>&1; }
 			mkdir -m 770 team; chgrp 4000 team; mkdir .snap/s; touch open
 			[[ $(diff unshare --map-current-user) == *open* ]]
 			touch team/new
-			[[ $(diff) == *team/new* && $(diff unshare --map-current-user) == *"cannot tell"* ]]`)
+			[[ $(diff) == *team/new* && $(diff unshare --map-current-user) == *"cannot tell"* ]]
+			mkdir -p next/closed/deep; cd next; setfacl -m g:4000:- closed; mkdir .snap/s; touch closed/deep/new
+			said=$(diff unshare --map-current-user) || [[ $said == *"cannot tell"* ]]
+			[[ $said != *deep* ]]`)
 	}})
 }
