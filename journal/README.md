@@ -864,3 +864,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A paused meta can delay a save for over a second](bug-paused-leader-delays-a-save-past-a-second.md) | Open |
 | [A context can have more than seven bytes](bug-context-has-over-seven-bytes.md) | Open |
 | [Empty groups gathered on the store that held least](bug-empty-groups-gather-on-one-store.md) | Fixed |
+| [What a workstation made in a new show was writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Fixed |

@@ -1308,3 +1308,17 @@ The successor of the second lookup's reproducer waits far longer than 1.5 s for 
 ## Drafts that others can read
 
 A second reader (a model) found `drafts_test.go` less strict, since another mount may now open a draft. `TestALimitedMountReadsOnlyItsOwnSubtreeOfADraft` makes up for that.
+
+## Planted bugs that follow the code
+
+Five patches in `internal/lab/faults/testdata` no longer applied, and were rewritten to plant the same bugs. Their runs and patterns are unchanged. `plant.sh` ran each once more.
+
+| Patch | Caught as |
+|---|---|
+| audit-forgets-at-restart | audit |
+| mirror-overwrites-a-change | M3 |
+| new-owner-is-not-shown | S10 |
+| pin-hides-lost-writes | N3 |
+| purge-overlooks-a-hold | errors |
+
+[The stricter judge](#a-stricter-judge) also took `judgeDelayBeside` out of `areas.go`, and `mayWait` out of `judge_roamers.go`. `judge_late_writers.go` and `judge_mappings.go` now name the holder to `judgeDelay`.
