@@ -543,6 +543,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The pruner could take a pinned task's binds away, once a live directory above them was removed](bug-pruner-drops-a-view.md) | Fixed |
 | [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
 | [A distant mount without a trusted clock breaks the judge's time limits](bug-distant-walks-exceed-the-time-limits.md) | Open |
+| [The steps of a path repeated their round trips, most of all in a container after a fence](bug-steps-repeat-their-round-trips.md) | Fixed |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
 | [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Fixed |

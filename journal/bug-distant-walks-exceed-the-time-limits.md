@@ -26,5 +26,6 @@ So the limit can be kept only by a reader who pins or mounts the snapshot. The j
 | Median reading of a tree, ms | 274, 376 | 571, 609 |
 
 So the failure is not new, but it has become more likely. Each release played its own load, with its own options for the mounts. Which fix costs that time was not traced.
+[Some needless round trips](bug-steps-repeat-their-round-trips.md) have gone since. Under the race detector the margin is still narrow.
 
 **Test** `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds`, in the simulation. No test in the suite runs the command above.
