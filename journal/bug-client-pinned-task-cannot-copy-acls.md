@@ -1,6 +1,6 @@
 # In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
 
@@ -32,7 +32,15 @@ Otherwise it killed the program if the mode alone gave anybody more, since after
 - Copies that could let nobody in were killed halfway.
 - Other attributes of that size got EINTR, 74 times in 20,000 under a timer. No task started where `seccomp` is refused.
 
-The mount cannot step in, since the kernel refuses the call without asking it, and keeps a pinned source's ACL. Nor can root's mount make the namespace: joining one takes `CAP_SYS_ADMIN`.
+Root's mount cannot make the namespace: joining one takes `CAP_SYS_ADMIN`.
 A setuid helper is untried.
 
-**Test** `TestReproducers/client-pinned-task-cannot-copy-acls`, which is expected to fail.
+**Fix of the way in** The mount does not see the refused call, but it sees those around it. One thread prepares a file, reads another's ACL, and gives the first the mode of the second.
+If that mode alone would give anybody more, the `chmod` fails with EPERM and leaves one that does not (`internal/mount/acl_copies.go`). The mount does not set the ACL itself, since a wrong guess would then let users in.
+
+**Cost** `shutil.copy2` now fails there. `sed -i` still only warns, and its result also keeps out those whom the ACL let in. A program that takes those three steps for another reason is refused too.
+
+**What is left** No ACL is copied. The mode still lets barred users in if the mount cannot see the thread or is replaced between the steps, if either file is on another file system, or if the program sets the mode first.
+So it does if the kernel has kept the source's ACL, as in a pinned directory, and the program lists no attributes. `cp -p` is such a one, but exits with 1.
+
+**Test** `TestAUsersTaskThatCannotCopyAnACLLetsNoBarredUserIn`. `TestReproducers/client-pinned-task-cannot-copy-acls` is expected to fail.

@@ -44,6 +44,16 @@ func (f File) Allows(uid uint32, groups []uint32, want uint32) bool {
 	return everyGroup && grants(f.Mode)
 }
 
+// NamesOthersThan reports whether the list has an entry for another user or another group.
+func (l List) NamesOthersThan(uid, gid uint32) bool {
+	for e := range l.entries() {
+		if e.Tag == User && e.ID != uid || e.Tag == Group && e.ID != gid {
+			return true
+		}
+	}
+	return false
+}
+
 // SafeMode returns a mode that, without the list, gives nobody more than the list does.
 func (f File) SafeMode() uint32 {
 	mask := f.Mode >> 3 & 7

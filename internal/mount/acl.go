@@ -141,6 +141,7 @@ func (r *request) getACL(name string) (value []byte, err error) {
 	var list acl.List
 	if name == acl.AccessName {
 		list, err = r.accessACL()
+		r.noteACLSource(true)
 	} else if r.node.ID != madeUp {
 		list, err = withinMaxAge(r, func(fresh client.Freshness) (acl.List, error) {
 			_, inherited, err := r.client.ACLs(r.ctx, r.node.ID, fresh)

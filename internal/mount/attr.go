@@ -256,6 +256,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 }
 
 func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
+	if err := r.refuseBareMode(in); err != nil {
+		return attr, err
+	}
 	change := attrChange(in)
 	if !r.node.ID.IsDir() {
 		r.node.pages.BeginChange()

@@ -138,6 +138,7 @@ func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *f
 		f.table.Forget(r.node.Number, 1)
 	} else if file.Created() {
 		r.noteMade()
+		r.noteACLTarget(attr)
 	}
 	return r.endOpen(err)
 }

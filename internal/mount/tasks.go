@@ -56,6 +56,7 @@ type task struct {
 	changedBelow sync.Map // Has the client.Node of each live directory below which it has made changes.
 	rolledBack   bool     // A rollback has cost it writes.
 
+	copies   aclCopies
 	sources  map[string]offer
 	releases []func() // Of its pins.
 	entries  int

@@ -84,6 +84,7 @@ func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, des
 	if err != nil {
 		return 0, r.status(err)
 	}
+	r.noteACLSource(false)
 	var list []byte
 	for _, name := range names {
 		if in.Uid == 0 || !strings.HasPrefix(name, "trusted.") {
