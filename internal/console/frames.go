@@ -84,7 +84,7 @@ func (t snapshotTree) Earlier(dir string, ino, parent uint64) (earlier []frames.
 	}
 	for after, more := uint64(0), true; more; {
 		var page []client.Snapshot
-		if page, more, err = then.PastAfter(t.ctx, then.dir, parent, after, 0); dir != "." && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
+		if page, more, err = then.PastAfter(t.ctx, then.dir, t.snapshot.Sequence, parent, after, 0); dir != "." && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
 			return nil, nil // It has been removed since, which a directory with snapshots cannot be.
 		} else if err != nil {
 			return nil, err

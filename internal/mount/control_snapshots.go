@@ -183,13 +183,13 @@ func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
 }
 
 // Past is client.Client.PastAfter. It also answers for a directory in a snapshot, wherever that is now.
-func (r controlled) Past(parent, after uint64, limit int) ([]client.Snapshot, bool, error) {
+func (r controlled) Past(checked, parent, after uint64, limit int) ([]client.Snapshot, bool, error) {
 	if dir, err := r.client.Stat(r.ctx, r.here(), client.Recent); err != nil {
 		return nil, false, err
 	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
 		return nil, false, syscall.EACCES
 	}
-	page, more, err := r.client.PastAfter(r.searching(r.ctx), client.Node{Ino: r.node.ID.Ino}, parent, after, limit)
+	page, more, err := r.client.PastAfter(r.searching(r.ctx), client.Node{Ino: r.node.ID.Ino}, checked, parent, after, limit)
 	if r.node.ID.Snapshot != 0 && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
 		return nil, false, nil // It has been removed since, which a directory with snapshots cannot be.
 	}
@@ -197,18 +197,18 @@ func (r controlled) Past(parent, after uint64, limit int) ([]client.Snapshot, bo
 }
 
 // FrameRule gives no other attributes than those of frames, since it asks for no right to read the ancestors.
-func (r controlled) FrameRule(attribute string, sequence uint64, kept bool) (declared []byte, err error) {
+func (r controlled) FrameRule(attribute string, sequence, forerunner uint64, kept bool) (declared []byte, err error) {
 	if attribute != frames.RangeAttribute && attribute != frames.IgnoreAttribute {
 		return nil, syscall.EINVAL
 	}
 	var snapshot client.Snapshot
 	_, err = r.dir(fuse.X_OK)
-	if err == nil && sequence != 0 {
-		if snapshot, err = r.snapshot(sequence); kept && errors.Is(err, syscall.ENOENT) {
-			if snapshot, err = r.client.Forerunner(r.searching(r.ctx), r.node.ID, sequence); err == nil {
-				err = r.checkGuards(snapshot)
-			}
+	if err == nil && kept && forerunner != 0 {
+		if snapshot, err = r.client.Forerunner(r.searching(r.ctx), r.node.ID, sequence, forerunner); err == nil {
+			err = r.checkGuards(snapshot)
 		}
+	} else if err == nil && sequence != 0 {
+		snapshot, err = r.snapshot(sequence)
 	}
 	if err != nil {
 		return nil, err

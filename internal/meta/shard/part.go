@@ -193,8 +193,8 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	u.countRewrite(inode, cmp.Or(edit.Replaced, u.replacedBy(edit, part)), part.DatesPredecessors)
 	u.changeLink(inode, edit, part.Time)
 	u.fillVacancy(inode, part)
-	if edit.GetsFinalName {
-		inode.Forerunners = nil
+	if realm.Ino(edit.Ino).IsDir() && edit.To != 0 && u.level() >= level.Three {
+		u.noteMove(inode, edit)
 	}
 	follow(inode, edit.Follows)
 	u.putInode(inode)

@@ -479,7 +479,8 @@ func (p *snapshotsPage) fill(s scope) error {
 	}
 	p.paused = false
 	held := realm.Ino(cmp.Or(request.Forerunner, request.Dir))
-	if held != dir && !slices.Contains(s.Inode(dir, realm.Live).GetForerunners(), request.Forerunner) {
+	isAskedFor := func(f *pb.Forerunner) bool { return f.Ino == request.Forerunner }
+	if held != dir && !slices.ContainsFunc(s.Inode(dir, realm.Live).GetForerunners(), isAskedFor) {
 		return nil
 	}
 	judged := 0

@@ -239,8 +239,9 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		}
 		if job.Undo == nil { // A clone has had no path before.
 			inode.Forerunners = nil
+			addForerunners(inode, 0, edit.Forerunners...)
 		} else if job.ListsForerunners && from.IsDir() && u.Inode(from, realm.Live).GetLinks() == 0 {
-			addForerunners(inode, edit.From)
+			addForerunners(inode, 0, &pb.Forerunner{Ino: edit.From})
 		}
 		if inode.Tag != 0 { // Two copies of one original must differ too.
 			inode.Tag = realm.CopyTag(inode.Tag, job.Time)

@@ -92,6 +92,7 @@ func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
 			if !part.DatesPredecessors {
 				vacancy.PreviousMtime = 0
 			}
+			vacancy.MovedOut = slices.ContainsFunc(part.Links, func(link *pb.Part_LinkEdit) bool { return link.Ino == edit.Was && link.To != 0 })
 			u.putVacancy(edit, vacancy)
 		}
 	}

@@ -153,7 +153,7 @@ func (s scope) guardOf(dir realm.Ino, at realm.Position) *pb.Inode {
 // shown returns an inode, which may be nil, without a name that may be a hidden link's.
 // Even a file's only link can be hidden, if the file was moved out under its writer.
 func (s scope) shown(inode *pb.Inode, at realm.Position) *pb.Inode {
-	if s.all() || len(inode.GetName()) == 0 {
+	if inode = s.withoutHiddenWays(inode); s.all() || len(inode.GetName()) == 0 {
 		return inode
 	}
 	ino := realm.Ino(inode.Ino)

@@ -20,12 +20,8 @@ import (
 // A shard hands the history of a name from one of its own files to the next (see rewrites.go). For a directory, or
 // a file of another shard, the driver of the step fetches that history and writes it into the plan.
 
-const (
-	// maxForerunners bounds Inode.forerunners.
-	maxForerunners = 32
-	// maxVacanciesSeen bounds the search for the largest file that a removed directory had.
-	maxVacanciesSeen = 64
-)
+// maxVacanciesSeen bounds the search for the largest file that a removed directory had.
+const maxVacanciesSeen = 64
 
 // handOnHistories completes the plan of a step across shards.
 func (v *remoteView) handOnHistories(plan *namespace.Plan, step *pb.Step) error {
@@ -42,11 +38,16 @@ func (v *remoteView) handOnHistories(plan *namespace.Plan, step *pb.Step) error 
 			case edit.Entry.Ino == 0:
 				var vacancy *pb.Vacancy
 				vacancy, err = v.leftBy(edit, plan, step.Time)
-				follow(plan.Made, vacancy)
+				if follow(plan.Made, vacancy); edit.Entry.Type == syscall.S_IFDIR {
+					addForerunners(plan.Made, 0, vacancy.GetForerunners()...)
+				}
 			case leaves && !realm.Ino(edit.Was).IsDir() && !realm.Ino(edit.Entry.Ino).IsDir():
 				linkOf(plan, edit.Entry.Ino).Replaced, err = v.counts(realm.Ino(edit.Was))
 			default:
 				linkOf(plan, edit.Entry.Ino).Follows, err = v.leftBy(edit, plan, step.Time)
+			}
+			if err == nil && realm.Ino(edit.Was).IsDir() && edit.Was != edit.Entry.Ino && linkOf(plan, edit.Was).To != 0 {
+				linkOf(plan, edit.Was).TakesAlong, err = v.forerunnersAbove(edit)
 			}
 			if err != nil && !errors.Is(err, syscall.ESTALE) { // If an inode has gone, the shards find the plan outdated.
 				return err
@@ -89,6 +90,7 @@ func (v *remoteView) leftBy(edit *pb.Part_EntryEdit, plan *namespace.Plan, time 
 	if err != nil {
 		return nil, err
 	}
+	vacancy.MovedOut = vacancy.MovedOut || linkOf(plan, edit.Was).To != 0
 	if vacancy.Time = time; linkOf(plan, edit.Was).To != 0 && realm.Ino(edit.Was).IsDir() { // It is put aside with all its files, and with its past.
 		vacancy.Removals, vacancy.Size, vacancy.Forerunners = vacancy.OwnRemovals+1, math.MaxUint64, nil
 	}
@@ -134,9 +136,8 @@ func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
 	if vacancy.Removals == dir.Removals {
 		vacancy.Size = dir.ReplacedSize
 	}
-	vacancy.Forerunners = slices.DeleteFunc(append(slices.Clone(dir.Forerunners), dir.Ino), func(ino uint64) bool {
-		return m.records.Read(state).DirHolder(realm.Ino(ino), realm.Span{Died: realm.Forever}) == 0
-	})
+	vacancy.MovedOut = m.wasVacated(state, dir)
+	vacancy.Forerunners = forerunnersLeftBy(m.records.Read(state), dir, vacancy.MovedOut)
 	return vacancy
 }
 
@@ -149,15 +150,6 @@ func follow(inode *pb.Inode, vacancy *pb.Vacancy) {
 	if inode.Rewrites == 0 {
 		inode.ReplacedSize, inode.PreviousMtime = vacancy.Size, vacancy.PreviousMtime
 	}
-	addForerunners(inode, vacancy.Forerunners...)
-}
-
-func addForerunners(inode *pb.Inode, more ...uint64) {
-	all := slices.Concat(inode.Forerunners, more)
-	if len(all) > maxForerunners { // The oldest snapshots are those that are held, and the newest have the latest work.
-		all = slices.Delete(all, maxForerunners/2, len(all)-maxForerunners/2)
-	}
-	inode.Forerunners = all
 }
 
 // dropVacancy keeps a name that a rollback gives to a directory from handing on what an earlier one has left.

@@ -229,7 +229,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opProbe:
 		err = dir.Probe(name, in.From)
 	case opFrameRule, opKeptRule:
-		out.Chunk, err = dir.FrameRule(name, in.From, in.Operation == opKeptRule)
+		out.Chunk, err = dir.FrameRule(name, in.From, in.To, in.Operation == opKeptRule)
 		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRule)]
 	case opAddSchedule, opRemoveSchedule, opNextSchedule:
 		err = serveSchedules(in, &out, dir)
@@ -256,7 +256,9 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 func serveList(in message, out *message, dir Directory) error {
 	list := dir.Snapshots
 	if in.Operation == opListPast {
-		list = func(after uint64, limit int) ([]client.Snapshot, bool, error) { return dir.Past(in.From, after, limit) }
+		list = func(after uint64, limit int) ([]client.Snapshot, bool, error) {
+			return dir.Past(in.To, in.From, after, limit)
+		}
 	}
 	page, more, err := list(in.After, pageSize)
 	out.More = more

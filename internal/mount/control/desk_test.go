@@ -34,23 +34,23 @@ func (visitor) Rollback(string, uint64, client.RestoreOptions) (client.Snapshot,
 	return client.Snapshot{}, &client.InTheWay{Path: strings.Repeat("deep/", bufferSize)}
 }
 
-func (visitor) DeleteSnapshot(string, uint64) error                  { return nil }
-func (visitor) Hold(string, uint64) (client.Snapshot, error)         { return largest(1), nil }
-func (visitor) Release(string, uint64) (client.Snapshot, error)      { return largest(1), nil }
-func (visitor) SetHoldOf(uint32, string, uint64, bool) error         { return nil }
-func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return client.Schedule{}, nil }
-func (visitor) RemoveSchedule(uint64) error                          { return nil }
-func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
-func (visitor) SetAbandoned(string, bool) error                      { return nil }
-func (visitor) SetHistory(string, client.History) error              { return nil }
-func (visitor) Probe(string, uint64) error                           { return nil }
-func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
-func (visitor) Warm(string, uint64) (uint64, error)                  { return 0, nil }
-func (visitor) FrameRule(string, uint64, bool) ([]byte, error)       { return nil, nil }
-func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }
-func (visitor) SetQuota(uint64, uint64) error                        { return nil }
-func (visitor) QuotasAbove(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
-func (visitor) QuotasBelow(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
+func (visitor) DeleteSnapshot(string, uint64) error                    { return nil }
+func (visitor) Hold(string, uint64) (client.Snapshot, error)           { return largest(1), nil }
+func (visitor) Release(string, uint64) (client.Snapshot, error)        { return largest(1), nil }
+func (visitor) SetHoldOf(uint32, string, uint64, bool) error           { return nil }
+func (visitor) AddSchedule(client.Schedule) (client.Schedule, error)   { return client.Schedule{}, nil }
+func (visitor) RemoveSchedule(uint64) error                            { return nil }
+func (visitor) NextSchedule(uint64) (client.Schedule, error)           { return client.Schedule{}, nil }
+func (visitor) SetAbandoned(string, bool) error                        { return nil }
+func (visitor) SetHistory(string, client.History) error                { return nil }
+func (visitor) Probe(string, uint64) error                             { return nil }
+func (visitor) GivenUp(string) (bool, error)                           { return false, nil }
+func (visitor) Warm(string, uint64) (uint64, error)                    { return 0, nil }
+func (visitor) FrameRule(string, uint64, uint64, bool) ([]byte, error) { return nil, nil }
+func (visitor) Exclusive([]uint64) ([]uint64, error)                   { return nil, nil }
+func (visitor) SetQuota(uint64, uint64) error                          { return nil }
+func (visitor) QuotasAbove(uint64) ([]client.Quota, bool, error)       { return nil, false, nil }
+func (visitor) QuotasBelow(uint64) ([]client.Quota, bool, error)       { return nil, false, nil }
 
 func (visitor) List(_ string, limit int) (client.Page, error) {
 	return client.Page{Entries: slices.Repeat([]client.Entry{{Name: largest(0).Name}}, limit)}, nil
@@ -163,4 +163,6 @@ func (visitor) NewView(uint64, string, Backing) (string, error) { return "", sys
 func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                 { return Verdict{}, syscall.ENOSYS }
 
-func (visitor) Past(uint64, uint64, int) ([]client.Snapshot, bool, error) { return nil, false, nil }
+func (visitor) Past(uint64, uint64, uint64, int) ([]client.Snapshot, bool, error) {
+	return nil, false, nil
+}

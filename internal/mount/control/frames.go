@@ -98,10 +98,11 @@ func (s Subject) Survey(snapshot client.Snapshot, options frames.Options) (*fram
 
 // mountedTree is a frames.Tree in a mount.
 type mountedTree struct {
-	live     int    // A descriptor of the directory, since another may take its path during a long check.
-	dir      string // The way from there to the live directory at which the tree starts,
-	top      string // and into its snapshot.
-	sequence uint64
+	live       int    // A descriptor of the directory, since another may take its path during a long check.
+	dir        string // The way from there to the live directory at which the tree starts,
+	top        string // and into its snapshot.
+	sequence   uint64
+	forerunner uint64 // See client.Snapshot.
 	// withRemovals is unset for a look that tells no takes apart.
 	withRemovals bool
 }
@@ -120,7 +121,7 @@ func (t mountedTree) Earlier(dir string, ino, parent uint64) (earlier []frames.S
 	if dir != "." {
 		asked, t.dir = t.top+dir, dir
 	}
-	all, err := listSnapshots(t.live, asked, message{Operation: opListPast, From: parent})
+	all, err := listSnapshots(t.live, asked, message{Operation: opListPast, From: parent, To: t.sequence})
 	for _, s := range all {
 		if t.sequence == 0 || s.Sequence < t.sequence {
 			earlier = append(earlier, frames.Snapshot{Tree: t.in(s), Snapshot: s})
@@ -142,14 +143,14 @@ func (t mountedTree) isLiveAt(dir string, ino uint64) bool {
 }
 
 func (t mountedTree) in(s client.Snapshot) mountedTree {
-	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.EntryName() + "/", s.Sequence, t.withRemovals}
+	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.EntryName() + "/", s.Sequence, s.Forerunner, t.withRemovals}
 }
 
 func (t mountedTree) KeptRange() (string, error) { return t.rule(opKeptRule, frames.RangeAttribute) }
 
 func (t mountedTree) rule(op operation, name string) (string, error) {
 	var out message
-	err := exchange(t.live, t.dir, message{Operation: op, Name: []byte(name), From: t.sequence}, &out)
+	err := exchange(t.live, t.dir, message{Operation: op, Name: []byte(name), From: t.sequence, To: t.forerunner}, &out)
 	return string(out.Chunk), err
 }
 

@@ -53,8 +53,8 @@ type Keeper interface {
 	NextSchedule(after uint64) (client.Schedule, error) // Its ID is 0 at the end.
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
-	Past(parent, after uint64, limit int) (page []client.Snapshot, more bool, err error)
-	FrameRule(attribute string, sequence uint64, kept bool) ([]byte, error)
+	Past(checked, parent, after uint64, limit int) (page []client.Snapshot, more bool, err error)
+	FrameRule(attribute string, sequence, forerunner uint64, kept bool) ([]byte, error)
 	GivenUp(name string) (bool, error)
 	// Probe is client.File.Probe for a file in the directory.
 	Probe(name string, offset uint64) error

@@ -134,14 +134,18 @@ func (d *directory) displacesAnother() bool {
 	return slices.ContainsFunc(d.holders, func(h holder) bool { return d.past.at(h.Sequence) != nil })
 }
 
+// graftHolders grafts one of each snapshot, and leaves the others for the next round.
 func (s *survey) graftHolders(d *directory) {
 	var unreadable error
-	for _, h := range d.holders {
-		if unreadable = cmp.Or(unreadable, h.unreadable); h.unreadable == nil {
+	var rest []holder
+	for i, h := range d.holders {
+		if i > 0 && h.Sequence == d.holders[i-1].Sequence && h.unreadable == nil {
+			rest = append(rest, h)
+		} else if unreadable = cmp.Or(unreadable, h.unreadable); h.unreadable == nil {
 			s.graft(d, h.Snapshot)
 		}
 	}
-	if d.holders = nil; unreadable != nil {
+	if d.holders = rest; unreadable != nil {
 		s.noteUnvouched(d.path, s.Trust.match(d.path), unreadable.Error(), errors.Is(unreadable, errWithheld))
 	}
 }

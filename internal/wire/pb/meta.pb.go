@@ -3610,10 +3610,11 @@ type Vacancy struct {
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
 	WrittenIndex  uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	PreviousMtime int64                  `protobuf:"varint,765,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // For the next file.
+	MovedOut      bool                   `protobuf:"varint,767,opt,name=moved_out,json=movedOut,proto3" json:"moved_out,omitempty"`                // It has got another name, or is a directory of which that holds for all that it had.
 	// A shard's own files leave none of these.
-	Time          int64    `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
-	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`             // For the next directory.
-	OwnRemovals   uint32   `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
+	Time          int64         `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
+	Forerunners   []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"`                     // For the next directory.
+	OwnRemovals   uint32        `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3697,6 +3698,13 @@ func (x *Vacancy) GetPreviousMtime() int64 {
 	return 0
 }
 
+func (x *Vacancy) GetMovedOut() bool {
+	if x != nil {
+		return x.MovedOut
+	}
+	return false
+}
+
 func (x *Vacancy) GetTime() int64 {
 	if x != nil {
 		return x.Time
@@ -3704,7 +3712,7 @@ func (x *Vacancy) GetTime() int64 {
 	return 0
 }
 
-func (x *Vacancy) GetForerunners() []uint64 {
+func (x *Vacancy) GetForerunners() []*Forerunner {
 	if x != nil {
 		return x.Forerunners
 	}
@@ -5201,9 +5209,10 @@ type Part_LinkEdit struct {
 	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
 	Name  []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
 	// From level 3 on, if its shard cannot know what has had the new name: the counts of the file that has it, or else what the last occupant left.
-	Replaced      *Inode   `protobuf:"bytes,762,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	Follows       *Vacancy `protobuf:"bytes,763,opt,name=follows,proto3" json:"follows,omitempty"`
-	GetsFinalName bool     `protobuf:"varint,764,opt,name=gets_final_name,json=getsFinalName,proto3" json:"gets_final_name,omitempty"` // From level 3 on. The forerunners under its former name then say nothing of it.
+	Replaced      *Inode        `protobuf:"bytes,762,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Follows       *Vacancy      `protobuf:"bytes,763,opt,name=follows,proto3" json:"follows,omitempty"`
+	GetsFinalName bool          `protobuf:"varint,764,opt,name=gets_final_name,json=getsFinalName,proto3" json:"gets_final_name,omitempty"` // From level 3 on. It is not merely put aside.
+	TakesAlong    []*Forerunner `protobuf:"bytes,766,rep,name=takes_along,json=takesAlong,proto3" json:"takes_along,omitempty"`             // From level 3 on: those that a directory has had through its ancestors.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5285,6 +5294,13 @@ func (x *Part_LinkEdit) GetGetsFinalName() bool {
 		return x.GetsFinalName
 	}
 	return false
+}
+
+func (x *Part_LinkEdit) GetTakesAlong() []*Forerunner {
+	if x != nil {
+		return x.TakesAlong
+	}
+	return nil
 }
 
 type Part_Tag struct {
@@ -6629,7 +6645,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xbb\x05\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xf2\x05\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
@@ -6642,7 +6658,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12)\n" +
-	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\xd7\x01\n" +
+	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\x8e\x02\n" +
 	"\bLinkEdit\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -6650,7 +6666,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18( \x01(\fR\x04name\x12+\n" +
 	"\breplaced\x18\xfa\x05 \x01(\v2\x0e.realmfs.InodeR\breplaced\x12+\n" +
 	"\afollows\x18\xfb\x05 \x01(\v2\x10.realmfs.VacancyR\afollows\x12'\n" +
-	"\x0fgets_final_name\x18\xfc\x05 \x01(\bR\rgetsFinalName\x1a)\n" +
+	"\x0fgets_final_name\x18\xfc\x05 \x01(\bR\rgetsFinalName\x125\n" +
+	"\vtakes_along\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\n" +
+	"takesAlong\x1a)\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +
@@ -6940,7 +6958,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\xa2\x02\n" +
+	"\a_intact\"\xdd\x02\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -6948,10 +6966,11 @@ const file_meta_proto_rawDesc = "" +
 	"\bremovals\x18\x04 \x01(\rR\bremovals\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12#\n" +
 	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\x12&\n" +
-	"\x0eprevious_mtime\x18\xfd\x05 \x01(\x03R\rpreviousMtime\x12\x13\n" +
-	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x12!\n" +
-	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12\"\n" +
-	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovals\"_\n" +
+	"\x0eprevious_mtime\x18\xfd\x05 \x01(\x03R\rpreviousMtime\x12\x1c\n" +
+	"\tmoved_out\x18\xff\x05 \x01(\bR\bmovedOut\x12\x13\n" +
+	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x126\n" +
+	"\vforerunners\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\vforerunners\x12\"\n" +
+	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovalsJ\x06\b\xfb\x05\x10\xfc\x05\"_\n" +
 	"\x0eVacancyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
@@ -7210,11 +7229,12 @@ var file_meta_proto_goTypes = []any{
 	(*LossRequest)(nil),                    // 105: realmfs.LossRequest
 	(*StripeCommand)(nil),                  // 106: realmfs.StripeCommand
 	(*Mark)(nil),                           // 107: realmfs.Mark
-	(*Outcome)(nil),                        // 108: realmfs.Outcome
-	(*Empty)(nil),                          // 109: realmfs.Empty
-	(*TreeEdit)(nil),                       // 110: realmfs.TreeEdit
-	(*Lock)(nil),                           // 111: realmfs.Lock
-	(*Entry)(nil),                          // 112: realmfs.Entry
+	(*Forerunner)(nil),                     // 108: realmfs.Forerunner
+	(*Outcome)(nil),                        // 109: realmfs.Outcome
+	(*Empty)(nil),                          // 110: realmfs.Empty
+	(*TreeEdit)(nil),                       // 111: realmfs.TreeEdit
+	(*Lock)(nil),                           // 112: realmfs.Lock
+	(*Entry)(nil),                          // 113: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	72,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -7320,64 +7340,66 @@ var file_meta_proto_depIdxs = []int32{
 	65,  // 100: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
 	107, // 101: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
 	51,  // 102: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	82,  // 103: realmfs.VacancyRequest.header:type_name -> realmfs.Header
-	68,  // 104: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 105: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	108, // 106: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	71,  // 107: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	70,  // 108: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	69,  // 109: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	36,  // 110: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	109, // 111: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	77,  // 112: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	83,  // 113: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	83,  // 114: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	73,  // 115: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	74,  // 116: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	75,  // 117: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	110, // 118: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	72,  // 119: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	72,  // 120: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	37,  // 121: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	46,  // 122: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 123: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	72,  // 124: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	79,  // 125: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	82,  // 126: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	73,  // 127: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	76,  // 128: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	72,  // 129: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	82,  // 130: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 131: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	48,  // 132: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	79,  // 133: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	46,  // 134: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	72,  // 135: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	111, // 136: realmfs.Locks.locks:type_name -> realmfs.Lock
-	79,  // 137: realmfs.Remains.inode:type_name -> realmfs.Inode
-	84,  // 138: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	112, // 139: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	30,  // 140: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
-	79,  // 141: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
-	30,  // 142: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
-	5,   // 143: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	73,  // 144: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	58,  // 145: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	81,  // 146: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	60,  // 147: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	66,  // 148: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	67,  // 149: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	74,  // 150: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 151: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	73,  // 152: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	76,  // 153: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	100, // 154: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	37,  // 155: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	156, // [156:156] is the sub-list for method output_type
-	156, // [156:156] is the sub-list for method input_type
-	156, // [156:156] is the sub-list for extension type_name
-	156, // [156:156] is the sub-list for extension extendee
-	0,   // [0:156] is the sub-list for field type_name
+	108, // 103: realmfs.Vacancy.forerunners:type_name -> realmfs.Forerunner
+	82,  // 104: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 105: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 106: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	109, // 107: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 108: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 109: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 110: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	36,  // 111: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	110, // 112: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	77,  // 113: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	83,  // 114: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	83,  // 115: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 116: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 117: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 118: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	111, // 119: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 120: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 121: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	37,  // 122: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	46,  // 123: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 124: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 125: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 126: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	82,  // 127: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 128: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 129: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 130: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	82,  // 131: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 132: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	48,  // 133: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 134: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	46,  // 135: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 136: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	112, // 137: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 138: realmfs.Remains.inode:type_name -> realmfs.Inode
+	84,  // 139: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	113, // 140: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	30,  // 141: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 142: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	30,  // 143: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	108, // 144: realmfs.Part.LinkEdit.takes_along:type_name -> realmfs.Forerunner
+	5,   // 145: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 146: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 147: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	81,  // 148: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 149: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 150: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 151: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 152: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 153: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 154: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 155: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	100, // 156: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	37,  // 157: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	158, // [158:158] is the sub-list for method output_type
+	158, // [158:158] is the sub-list for method input_type
+	158, // [158:158] is the sub-list for extension type_name
+	158, // [158:158] is the sub-list for extension extendee
+	0,   // [0:158] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

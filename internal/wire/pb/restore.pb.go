@@ -1867,7 +1867,8 @@ type Edit_Copy struct {
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	// From level 3 on: a file of this shard whose path the copy will take, or 0.
-	Displaces     uint64 `protobuf:"varint,611,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	Displaces     uint64        `protobuf:"varint,611,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	Forerunners   []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"` // From level 3 on: those that the name of a clone was left with.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1921,6 +1922,13 @@ func (x *Edit_Copy) GetDisplaces() uint64 {
 		return x.Displaces
 	}
 	return 0
+}
+
+func (x *Edit_Copy) GetForerunners() []*Forerunner {
+	if x != nil {
+		return x.Forerunners
+	}
+	return nil
 }
 
 type Edit_Name struct {
@@ -2127,18 +2135,19 @@ const file_restore_proto_rawDesc = "" +
 	"\x05asker\x18\xdf\x02 \x01(\x06R\x05asker\x12$\n" +
 	"\rsnapshot_name\x18\xde\x02 \x01(\fR\fsnapshotName\x12\x15\n" +
 	"\x05since\x18\xca\x02 \x01(\x04R\x05since\x12\x17\n" +
-	"\x06recall\x18\xb4\x01 \x01(\bR\x06recall\"\xa1\x03\n" +
+	"\x06recall\x18\xb4\x01 \x01(\bR\x06recall\"\xda\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +
 	"\x04name\x18\x02 \x01(\v2\x12.realmfs.Edit.NameH\x00R\x04name\x12(\n" +
 	"\x04link\x18\x03 \x01(\v2\x12.realmfs.Edit.LinkH\x00R\x04link\x12 \n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04H\x00R\n" +
-	"attributes\x1aI\n" +
+	"attributes\x1a\x81\x01\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1d\n" +
-	"\tdisplaces\x18\xe3\x04 \x01(\x04R\tdisplaces\x1aT\n" +
+	"\tdisplaces\x18\xe3\x04 \x01(\x04R\tdisplaces\x126\n" +
+	"\vforerunners\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\vforerunners\x1aT\n" +
 	"\x04Name\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12\x14\n" +
@@ -2261,6 +2270,7 @@ var file_restore_proto_goTypes = []any{
 	(*Ticket)(nil),              // 32: realmfs.Ticket
 	(*Inode)(nil),               // 33: realmfs.Inode
 	(*Entry)(nil),               // 34: realmfs.Entry
+	(*Forerunner)(nil),          // 35: realmfs.Forerunner
 }
 var file_restore_proto_depIdxs = []int32{
 	29, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
@@ -2295,12 +2305,13 @@ var file_restore_proto_depIdxs = []int32{
 	33, // 29: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
 	34, // 30: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
 	34, // 31: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	34, // 32: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	35, // 32: realmfs.Edit.Copy.forerunners:type_name -> realmfs.Forerunner
+	34, // 33: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }

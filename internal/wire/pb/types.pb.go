@@ -599,11 +599,12 @@ type Inode struct {
 	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	// From level 3 on: how often a file under its name was removed before another came, and the index of
 	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
-	Removals      uint32   `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
-	RemovedIndex  uint64   `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
-	RemovedTime   int64    `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`       // By the remover's clock. It is set if the last was a directory, or a file of another shard.
-	PreviousMtime int64    `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // When the contents that it has replaced or followed were written, or 0 if that is unknown.
-	Forerunners   []uint64 `protobuf:"varint,763,rep,packed,name=forerunners,proto3" json:"forerunners,omitempty"`                   // Of a directory: the removed ones whose name it has taken, if a snapshot had them.
+	Removals      uint32        `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
+	RemovedIndex  uint64        `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
+	RemovedTime   int64         `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`       // By the remover's clock. It is set if the last was a directory, or a file of another shard.
+	PreviousMtime int64         `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // When the contents that it has replaced or followed were written, or 0 if that is unknown.
+	Forerunners   []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"`                           // Of a directory, from level 3 on.
+	MovedAt       uint64        `protobuf:"varint,767,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`                   // From level 3 on: the position at which a directory was last renamed, or 0.
 	// From level 3 on, for contents that were amended since written_index: their mtime before that. See FileChange.
 	WrittenMtime int64 `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
 	// From level 3 on: how many handles have overwritten a part of the finished contents since the last rewrite, and if any has, the index of the last change.
@@ -880,11 +881,18 @@ func (x *Inode) GetPreviousMtime() int64 {
 	return 0
 }
 
-func (x *Inode) GetForerunners() []uint64 {
+func (x *Inode) GetForerunners() []*Forerunner {
 	if x != nil {
 		return x.Forerunners
 	}
 	return nil
+}
+
+func (x *Inode) GetMovedAt() uint64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
 }
 
 func (x *Inode) GetWrittenMtime() int64 {
@@ -3064,6 +3072,84 @@ func (x *Reservation) GetSequence() uint64 {
 	return 0
 }
 
+// Forerunner is a removed directory whose path another has taken, if a snapshot had it. See the shard's forerunners.go.
+type Forerunner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ino   uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Way   []byte                 `protobuf:"bytes,2,opt,name=way,proto3" json:"way,omitempty"` // If set, the forerunner is what lay at this path below `ino`.
+	// It bears on the successor's snapshots after `since`, and up to `until` unless that is 0.
+	Since         uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until         uint64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	Vacated       bool   `protobuf:"varint,5,opt,name=vacated,proto3" json:"vacated,omitempty"` // All that it had was moved out, as from a staging directory.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forerunner) Reset() {
+	*x = Forerunner{}
+	mi := &file_types_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forerunner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forerunner) ProtoMessage() {}
+
+func (x *Forerunner) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forerunner.ProtoReflect.Descriptor instead.
+func (*Forerunner) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Forerunner) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Forerunner) GetWay() []byte {
+	if x != nil {
+		return x.Way
+	}
+	return nil
+}
+
+func (x *Forerunner) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Forerunner) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Forerunner) GetVacated() bool {
+	if x != nil {
+		return x.Vacated
+	}
+	return false
+}
+
 // A cut hides the objects in [index, end) that are older than its generation. A
 // truncation or a punch has removed them from the file, and their records wait to be dropped.
 type Inode_Cut struct {
@@ -3078,7 +3164,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[31]
+	mi := &file_types_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3176,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[31]
+	mi := &file_types_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3230,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[32]
+	mi := &file_types_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3242,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[32]
+	mi := &file_types_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3323,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdb\v\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\f\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3275,8 +3361,9 @@ const file_types_proto_rawDesc = "" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
 	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\"\n" +
 	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12&\n" +
-	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12!\n" +
-	"\vforerunners\x18\xfb\x05 \x03(\x04R\vforerunners\x12$\n" +
+	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x126\n" +
+	"\vforerunners\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\vforerunners\x12\x1a\n" +
+	"\bmoved_at\x18\xff\x05 \x01(\x04R\amovedAt\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12\x19\n" +
 	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12&\n" +
 	"\x0eunpatched_size\x18\xf3\x06 \x01(\x04R\runpatchedSize\x12$\n" +
@@ -3301,7 +3388,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x11\n" +
 	"\x03end\x18\x98\x02 \x01(\x04R\x03endB\x10\n" +
-	"\x0e_unnamed_sinceJ\x06\b\xf8\x05\x10\xf9\x05\"A\n" +
+	"\x0e_unnamed_sinceJ\x06\b\xfb\x05\x10\xfc\x05J\x06\b\xf8\x05\x10\xf9\x05\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
@@ -3495,7 +3582,14 @@ const file_types_proto_rawDesc = "" +
 	"\x05level\x18\x02 \x01(\x05R\x05level\";\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequenceB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"v\n" +
+	"\n" +
+	"Forerunner\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
+	"\x03way\x18\x02 \x01(\fR\x03way\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\x12\x18\n" +
+	"\avacated\x18\x05 \x01(\bR\avacatedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -3510,7 +3604,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -3545,42 +3639,44 @@ var file_types_proto_goTypes = []any{
 	(*Levels)(nil),             // 30: realmfs.Levels
 	(*Program)(nil),            // 31: realmfs.Program
 	(*Reservation)(nil),        // 32: realmfs.Reservation
-	(*Inode_Cut)(nil),          // 33: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 34: realmfs.Group.Displaced
-	nil,                        // 35: realmfs.LogPoints.GroupsEntry
+	(*Forerunner)(nil),         // 33: realmfs.Forerunner
+	(*Inode_Cut)(nil),          // 34: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 35: realmfs.Group.Displaced
+	nil,                        // 36: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	33, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
-	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
-	13, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
-	12, // 7: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
-	14, // 8: realmfs.Session.holder:type_name -> realmfs.Holder
-	31, // 9: realmfs.Session.program:type_name -> realmfs.Program
-	34, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
-	17, // 11: realmfs.MapChange.stores:type_name -> realmfs.Store
-	18, // 12: realmfs.MapChange.groups:type_name -> realmfs.Group
-	19, // 13: realmfs.MapChange.coding:type_name -> realmfs.Coding
-	25, // 14: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	30, // 15: realmfs.Cluster.levels:type_name -> realmfs.Levels
-	1,  // 16: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	35, // 17: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	26, // 18: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 19: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 20: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 21: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 22: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	29, // 23: realmfs.RestoreTrace.shelf:type_name -> realmfs.Shelf
-	10, // 24: realmfs.Shelf.from:type_name -> realmfs.Place
-	23, // 25: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	33, // 4: realmfs.Inode.forerunners:type_name -> realmfs.Forerunner
+	34, // 5: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	13, // 6: realmfs.Snapshot.hold:type_name -> realmfs.Hold
+	13, // 7: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
+	12, // 8: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
+	14, // 9: realmfs.Session.holder:type_name -> realmfs.Holder
+	31, // 10: realmfs.Session.program:type_name -> realmfs.Program
+	35, // 11: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	17, // 12: realmfs.MapChange.stores:type_name -> realmfs.Store
+	18, // 13: realmfs.MapChange.groups:type_name -> realmfs.Group
+	19, // 14: realmfs.MapChange.coding:type_name -> realmfs.Coding
+	25, // 15: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	30, // 16: realmfs.Cluster.levels:type_name -> realmfs.Levels
+	1,  // 17: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	36, // 18: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	26, // 19: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 20: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 21: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 22: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 23: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	29, // 24: realmfs.RestoreTrace.shelf:type_name -> realmfs.Shelf
+	10, // 25: realmfs.Shelf.from:type_name -> realmfs.Place
+	23, // 26: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -3595,7 +3691,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ type plan struct {
 	edits   [phases][]shardEdit
 	moves   []move
 	removed []move
+
+	forerunners []*pb.Forerunner // Of a clone's top.
 }
 
 type reach struct {
@@ -103,6 +105,9 @@ func (p *plan) copy(ctx context.Context, e compare.Edge) error {
 		}
 	}
 	edit := &pb.Edit_Copy{From: e.Ino, To: ino}
+	if e.Dir == outside {
+		edit.Forerunners = p.forerunners
+	}
 	if other := p.displaced[e.Path]; realm.Ino(other).Shard() == shard && !e.IsDir() {
 		edit.Displaces = other
 	}

@@ -136,6 +136,13 @@ func (p *plan) clone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if shard := realm.Ino(top.Dir).Shard(); p.job.ListsForerunners && top.IsDir() && p.job.Stage == pb.Restore_BUILDING {
+		left, err := wire.Vacancy.Ask(ctx, p.out.router, shard, &pb.VacancyRequest{Header: p.out.header(shard), Ino: top.Dir, Name: p.job.Target.Name})
+		if err != nil {
+			return err
+		}
+		p.forerunners = left.Forerunners
+	}
 	// The target's directory may be among those that are copied, so it is set apart.
 	top.Dir = outside
 	return old.Walk(ctx, top, nil, func(e compare.Edge) error { return p.copy(ctx, e) })

@@ -103,3 +103,56 @@ mv incoming sh020
 judged sh020 safe
 rm kept/depth.*
 judged kept unfinished 'has been emptied'
+
+# A clone takes a removed shot's name.
+mkdir -p "$A/moves" && cd "$A/moves"
+render {cloned,current,first,second,shot/{a,b,c/d},deep/render}/{beauty,depth} {next,third,new/render}/beauty stage/early
+approve() { realmfs snapshot create "$@" --when-complete --timeout 1m; }
+approve . whole
+for top in next new/render; do approve $top approved; done
+rm -r cloned
+realmfs snapshot clone next approved cloned
+judged cloned unfinished "$lost"
+
+# A snapshot keeps its verdict when its directory, or one above, takes a removed one's path.
+rm -r current deep
+mv next current
+mv new deep
+for top in current deep/render; do
+  realmfs snapshot frames $top approved
+  judged $top unfinished "$lost"
+done
+
+# So it does when that leaves the path, and the loss goes along.
+rm -r shot
+render shot/{a,b,c/d}/beauty
+for top in shot/{a,b,c/d}; do approve $top lacking --ignore 'depth.*'; done
+mv shot/a shot/final
+mv shot/c out
+mv shot renamed
+mv renamed/b renamed/final out
+rmdir renamed
+for top in out/{final,b,d}; do
+  fails 'has been emptied' realmfs snapshot frames $top lacking
+  judged $top unfinished "$lost"
+  render $top/depth
+  judged $top safe
+done
+
+# One snapshot has three forerunners of a directory. Each is compared.
+render second/fog
+approve second own && rmdir second/.snap/own
+mkdir .snap/three
+rm -r first second third
+render first/{beauty,depth}
+mv first second
+mv second third
+judged third unfinished 'fog.#.png: has been emptied'
+
+# What was refused under a staging name stays so.
+mkdir delivered && mv stage/* delivered && rmdir stage
+render stage/late
+approve stage staged --ignore 'early.*'
+mv stage sh030
+fails 'has been emptied' realmfs snapshot frames sh030 staged
+judged sh030 safe
