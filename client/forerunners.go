@@ -73,11 +73,21 @@ func SearchingIf(ctx context.Context, maySearch func(Attr) bool) context.Context
 // forerunnerIn returns 0 if the snapshot has no directory at the end of the way.
 func (c *Client) forerunnerIn(ctx context.Context, s succession, snapshot Snapshot) (uint64, error) {
 	dir := Node{Snapshot: snapshot.Sequence, Ino: s.removed}
-	for _, name := range s.way {
+	for i, name := range s.way {
 		attr, err := c.Stat(ctx, dir, Recent)
-		if maySearch, limited := ctx.Value(searcherKey{}).(func(Attr) bool); err == nil && limited && !maySearch(attr) {
-			return 0, syscall.EACCES
-		} else if err == nil {
+		if err == nil && attr.Links == 2 { // It has no subdirectory, and so no name to hide.
+			return 0, nil
+		}
+		if maySearch, limited := ctx.Value(searcherKey{}).(func(Attr) bool); err == nil && limited {
+			var guards []Attr
+			if i == 0 {
+				guards, err = c.Guards(ctx, s.dir, Snapshot{Sequence: snapshot.Sequence, Dir: snapshot.Dir, Forerunner: s.removed})
+			}
+			if slices.ContainsFunc(append(guards, attr), func(guard Attr) bool { return !maySearch(guard) }) {
+				return 0, syscall.EACCES
+			}
+		}
+		if err == nil {
 			attr, err = c.Lookup(ctx, Place{dir, name})
 		}
 		if snapshot.Remains && errors.Is(err, syscall.EIO) {

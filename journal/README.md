@@ -756,9 +756,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A sequence stays mixed after a whole take](bug-user-whole-second-take-stays-mixed.md) | Partly fixed |
 | [The console cannot judge frames that each have a directory](bug-user-console-cannot-judge-frame-directories.md) | Fixed |
 | [A killed writer's file is finished if others write too](bug-fix-killed-writer-is-finished.md) | Fixed |
-| [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Partly fixed |
-| [A safe snapshot is refused once its directory has taken the name of a removed one](bug-move-changes-an-old-snapshots-verdict.md) | Open |
-| [A clone that takes a removed shot's name is safe without its pass](bug-clone-in-a-removed-shots-place-forgets-its-pass.md) | Open |
+| [A pass is forgotten if the checked directory was removed and made again](bug-fix-emptied-pass-is-forgotten.md) | Fixed |
+| [A safe snapshot is refused once its directory has taken the name of a removed one](bug-move-changes-an-old-snapshots-verdict.md) | Fixed |
+| [A clone that takes a removed shot's name is safe without its pass](bug-clone-in-a-removed-shots-place-forgets-its-pass.md) | Fixed |
+| [A removed closed directory keeps users from any safe snapshot below its successor](bug-fix4-closed-forerunner-refuses-every-new-shot.md) | Fixed |
+| [A forerunner tells which directories a closed one had](bug-fix4-forerunner-tells-names-in-a-closed-directory.md) | Fixed |
 | [A first take is mixed if its tasks save twice and one frame ran ahead](bug-denoised-first-take-is-mixed.md) | Open |
 | [A frame's directory that is put back after a trial mixes its take](bug-frame-that-is-put-back-is-mixed.md) | Open |
 | [A whole take is mixed if a crashed task is retried in a new frame directory](bug-retried-frame-directory-mixes-a-whole-take.md) | Open |

@@ -1,13 +1,15 @@
 # A clone that takes a removed shot's name is safe without its pass
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the check's fixes (a model).
 
 **Seen** A shot was removed, and one with a pass less was cloned to its name. That was safe from its own directory, as in the last release.
 
-**Cause** A clone gets its name without asking what the last occupant has left, so it lists no [forerunner](bug-fix-emptied-pass-is-forgotten.md).
+**Cause** A clone got its name without asking what the last occupant had left, so it listed no [forerunner](bug-fix-emptied-pass-is-forgotten.md).
 
-**Fix** None was tried. A check from a directory above sees the loss.
+**Fix** The clone's driver asks for them while the name is frozen, and gives them to the top of the copy.
 
-**Test** internal/lab/e2e/reproducers/testdata/clone-in-a-removed-shots-place-forgets-its-pass/run, which is marked.
+**Test** frame-successors.sh in internal/lab/e2e/mounts.
+
+**Cost** One more call for each clone of a directory.

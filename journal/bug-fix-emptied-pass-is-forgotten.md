@@ -1,6 +1,6 @@
 # A pass is forgotten if the checked directory was removed and made again
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Found by** An independent tester of the check (a model), whose finds were first mended in part. Its script was lost, so these are the ways that the developer (a model) found again, and may not be the same.
 
@@ -18,10 +18,13 @@ Two attempts guessed at the forerunner from paths, when the check ran, and were 
 Only the moment at which a name changes hands tells these apart.
 
 An independent tester (a model) showed that the third let a user read below a closed directory, since a directory's own snapshot skipped the guards. It no longer does for a forerunner, and the search stops at a closed directory (forerunner-rights.sh).
-It also refused a shot that had come through a remade staging directory. So a directory now loses its forerunners when it gets another name.
+It also refused a shot that had come through a remade staging directory. We then had a directory lose its forerunners when it got another name. So a rename, or a move out of a remade parent, made a refused snapshot safe.
 
-**What is left** A lost pass is therefore missed once the remade directory has been renamed. So it is once a subdirectory of that has been renamed or moved out. internal/lab/e2e/reproducers/testdata/fix-emptied-pass-is-forgotten/run is marked.
+Now a directory keeps them, and takes along those that it has had through its ancestors (`internal/meta/shard/forerunners.go`). Each is [dated](bug-move-changes-an-old-snapshots-verdict.md). A new name ends only those from which everything was moved out, as from a staging directory, and only for later snapshots.
+One snapshot can so have several forerunners of a directory. The check compares each, where it had taken the first.
 
 **Test** frame-successors.sh in internal/lab/e2e/mounts, and `TestALimitedMountGivesNoKinderVerdict`.
 
-**Cost** Up to 32 numbers in a remade directory's inode. A check asks once more for each directory, each ancestor and each forerunner.
+**Cost** Up to 32 entries in a remade directory's inode. A check asks once more for each directory, each ancestor and each forerunner.
+A directory's rename reads each ancestor but the root, and so waits for their shards. It takes along only paths of up to 512 bytes.
+A shot that came through a staging directory is refused for an earlier one's passes, if anything was deleted from that, or it had over 2,048 names. A remade shot makes the same calls. `--ignore` settles it.

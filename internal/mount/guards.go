@@ -32,6 +32,9 @@ func (r *request) checkGuards(snapshot client.Snapshot) error {
 // searching keeps a forerunner from telling the caller what a closed directory has.
 func (r *request) searching(ctx context.Context) context.Context {
 	who := r.caller
+	if who.Uid == 0 {
+		return ctx
+	}
 	return client.SearchingIf(ctx, func(dir client.Attr) bool { return mayAccess(who, dir, fuse.X_OK) })
 }
 

@@ -24,12 +24,9 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
 	"client-pinned-task-cannot-copy-acls",
-	"fix-emptied-pass-is-forgotten",
-	"move-changes-an-old-snapshots-verdict",
 	"retried-frame-directory-mixes-a-whole-take",
 	"frame-that-is-put-back-is-mixed",
 	"denoised-first-take-is-mixed",
-	"clone-in-a-removed-shots-place-forgets-its-pass",
 	"user-whole-second-take-stays-mixed",
 }
 
