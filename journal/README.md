@@ -505,6 +505,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A directory that came back was listed as empty](bug-fix3-returned-directory-is-dead.md) | Fixed |
 | [A task exits with 0 after writing a moved-in frame in a replaced live directory](bug-fix3-moved-in-frame-in-a-replaced-live-directory-exits-0.md) | Fixed |
 | [On a container's mount, a task that only read fails for another's write](bug-fix3-reading-task-fails-for-anothers-write.md) | Partly fixed |
+| [After a container's volume was renamed, every later task in it failed](bug-desk-moved-volume-fails-every-later-task.md) | Fixed |
+| [On a container's mount, a task that root pins for a group's member is refused its show](bug-desk-pin-refuses-a-group-member-in-a-container.md) | Partly fixed |
 | [On a container's mount, a diff by root of a user namespace misjudges its groups](bug-fix3-rootless-root-diff-misjudges-groups.md) | Fixed |
 | [Many plain `ln` mark an open file as deleted](bug-fix3-ln-marks-an-open-file-deleted.md) | Fixed |
 | [A full quota on files refused `O_TMPFILE`](bug-unnamed-file-is-refused-by-a-quota.md) | Fixed |

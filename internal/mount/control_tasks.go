@@ -107,10 +107,10 @@ func (r controlled) pinned(sequence uint64, covered []uint64) (id client.Node, r
 	return client.Node{Snapshot: sequence, Ino: r.node.ID.Ino}, func() {}, err
 }
 
-func (r controlled) NewView(token uint64, at string, backing control.Backing) (name string, _ error) {
+func (r controlled) NewView(token uint64, at, belowTop string, backing control.Backing) (name string, _ error) {
 	name = rand.Text()
 	var live client.Attr
-	gates, way := r.gatesAbove(), r.wayAlong(at)
+	gates, way := r.gatesAbove(), r.wayAlong(belowTop)
 	if backing.Live {
 		var err error
 		if live, err = r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil {

@@ -96,6 +96,18 @@ func (all *coveredViews) taskOf(thread uint32, gatePrefix string, table *table) 
 	return nil
 }
 
+// wayTo returns the longest way of those views of some tasks that a directory covers.
+func (all *coveredViews) wayTo(dir client.Node, some []*client.Task) (way []wayStep) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for v := range all.byTop[dir] {
+		if slices.Contains(some, v.task.Task) && len(v.way) > len(way) {
+			way = v.way
+		}
+	}
+	return way
+}
+
 // coveredViewsHere returns those of the caller's tasks that the request's node covers. What 'realmfs pin' itself asks is no use of them.
 func (r *request) coveredViewsHere() []*view {
 	all := &r.tasks.covered

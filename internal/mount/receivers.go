@@ -117,7 +117,7 @@ func (r controlled) makeEntrance() (token uint64, entrance string, _ error) {
 	if err := r.tasks.add(r.handle, t); err != nil {
 		return 0, "", err
 	}
-	name, err := r.NewView(t.token, "", control.Backing{Live: true})
+	name, err := r.NewView(t.token, "", "", control.Backing{Live: true})
 	return t.token, r.tasks.gateName(t.uid) + "/" + name, err
 }
 

@@ -34,12 +34,25 @@ func (r *request) passesGuards(attr client.Attr) bool {
 	if len(guards) == 0 || r.caller.Uid == 0 || r.caller.Uid == r.node.view.task.uid {
 		return true
 	}
-	allows := acl.File.Allows
-	groups, known := caller.Groups(r.caller.Pid)
-	if groups = append(groups, r.caller.Gid); known {
-		allows = acl.File.AllowsKnown
+	passes := func(allows func(acl.File, uint32, []uint32, uint32) bool, groups []uint32) bool {
+		groups = append(groups, r.caller.Gid)
+		return !slices.ContainsFunc(guards, func(guard acl.File) bool { return !allows(guard, r.caller.Uid, groups, fuse.X_OK) })
 	}
-	return !slices.ContainsFunc(guards, func(guard acl.File) bool { return !allows(guard, r.caller.Uid, groups, fuse.X_OK) })
+	if groups, known := caller.Groups(r.caller.Pid); known {
+		return passes(acl.File.AllowsKnown, groups)
+	} else if passes(acl.File.Allows, nil) {
+		return true
+	}
+	admitted := &r.node.view.admitted
+	if _, has := admitted.Load(r.caller.Owner); has || caller.IsVisible(r.caller.Pid) {
+		return has
+	}
+	// This is too slow for each walk. The task's other processes with the same two ids could trace this one anyway.
+	may, _ := r.ask(patiently, func(t caller.Thread) bool { return passes(acl.File.AllowsKnown, t.Groups()) })
+	if may {
+		admitted.Store(r.caller.Owner, true)
+	}
+	return may
 }
 
 // guardsPassedByRoot returns the permissions that would keep some user out of the directory in a named snapshot.

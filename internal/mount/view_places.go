@@ -27,7 +27,7 @@ type wayStep struct {
 }
 
 // wayAlong returns the last steps of a path by which the kernel has just reached the request's directory. The last comes first.
-// They end at the top of the caller's bind, above which the path has other names.
+// They end with the path or at a view's top. If that is the live directory of one of the caller's tasks, its way follows.
 func (r *request) wayAlong(at string) (way []wayStep) {
 	n := r.node
 	for _, name := range r.table.NamesUpFrom(n) {
@@ -40,6 +40,8 @@ func (r *request) wayAlong(at string) (way []wayStep) {
 	}
 	if n.view != nil {
 		way = append(way, n.view.way...) // It is set before the view has a node.
+	} else if r.origin != nil {
+		way = append(way, r.tasks.covered.wayTo(n.ID, r.origin.Tasks)...)
 	}
 	return way
 }

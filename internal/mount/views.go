@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -40,6 +41,7 @@ type view struct {
 	target   []byte      // Of a link.
 	children map[string]*view
 	guards   []acl.File // See view_guards.go.
+	admitted sync.Map   // Has the fuse.Owner of each hidden caller who has passed those by other groups.
 	way      []wayStep  // Of a live view's top. See view_places.go.
 	isBacked bool       // The view's top has a backing. It never changes.
 }

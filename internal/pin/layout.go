@@ -216,7 +216,7 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 			return backing.Pinned, nil // A view would start with nothing cached.
 		}
 	}
-	source, err = m.task.NewView(it.dir, it.path, backing)
+	source, err = m.task.NewView(it.dir, m.point, it.path, backing)
 	if err == nil && it.kind == live { // From here on the mount checks that.
 		err = checkLeadsTo(it.path, it.dir)
 	}

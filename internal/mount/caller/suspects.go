@@ -121,9 +121,10 @@ func numbers(text, label string) (all []uint32) {
 }
 
 // IsIn reports whether a group is among the thread's supplementary ones.
-func (t Thread) IsIn(group uint32) bool {
-	return slices.Contains(numbers(t.read("status"), "Groups:"), group)
-}
+func (t Thread) IsIn(group uint32) bool { return slices.Contains(t.Groups(), group) }
+
+// Groups returns the thread's supplementary ones.
+func (t Thread) Groups() []uint32 { return numbers(t.read("status"), "Groups:") }
 
 // Call returns the system call in which the thread sleeps.
 func (t Thread) Call() SystemCall { return ParseSystemCall(t.systemCall()) }

@@ -156,11 +156,11 @@ func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
 	})
 }
 
-func (visitor) Unwatch()                                        {}
-func (visitor) BeginTask([]uint64) (uint64, string, error)      { return 0, "", syscall.ENOSYS }
-func (visitor) Pin(uint64, uint64, []uint64) (string, error)    { return "", syscall.ENOSYS }
-func (visitor) NewView(uint64, string, Backing) (string, error) { return "", syscall.ENOSYS }
-func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall.ENOSYS }
-func (visitor) EndTask(uint64) (Verdict, error)                 { return Verdict{}, syscall.ENOSYS }
+func (visitor) Unwatch()                                                {}
+func (visitor) BeginTask([]uint64) (uint64, string, error)              { return 0, "", syscall.ENOSYS }
+func (visitor) Pin(uint64, uint64, []uint64) (string, error)            { return "", syscall.ENOSYS }
+func (visitor) NewView(uint64, string, string, Backing) (string, error) { return "", syscall.ENOSYS }
+func (visitor) AddToView(uint64, string, ViewEntry) error               { return syscall.ENOSYS }
+func (visitor) EndTask(uint64) (Verdict, error)                         { return Verdict{}, syscall.ENOSYS }
 
 func (visitor) Past(uint64, uint64, int) ([]client.Snapshot, bool, error) { return nil, false, nil }

@@ -55,7 +55,7 @@ type TaskHost interface {
 	Unwatch()
 	BeginTask(live []uint64) (token uint64, gate string, err error)
 	Pin(token, sequence uint64, covered []uint64) (source string, err error)
-	NewView(token uint64, at string, backing Backing) (source string, err error)
+	NewView(token uint64, at, belowTop string, backing Backing) (source string, err error)
 	AddToView(token uint64, source string, entry ViewEntry) error
 	EndTask(token uint64) (Verdict, error)
 }
@@ -69,7 +69,7 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 	case opPin:
 		out.Task.Source, err = host.Pin(in.Token, in.From, in.Numbers)
 	case opNewView:
-		out.Task.Source, err = host.NewView(in.Token, string(in.Path), in.Task.Backing)
+		out.Task.Source, err = host.NewView(in.Token, string(in.Path), string(in.Path[min(in.From, uint64(len(in.Path))):]), in.Task.Backing)
 	case opAddToView:
 		err = host.AddToView(in.Token, in.Task.Source, in.Task.Entry)
 	default:
@@ -114,9 +114,9 @@ func (t *Task) Pin(dir *os.File, sequence uint64, covered ...uint64) (source str
 	return out.Source, err
 }
 
-// NewView returns a source for this task alone, which it will bind at a path. No client can remove or replace what is added to a view.
-func (t *Task) NewView(dir *os.File, at string, backing Backing) (source string, err error) {
-	out, err := t.call(dir, message{Operation: opNewView, Path: []byte(at), Task: taskFields{Backing: backing}})
+// NewView returns a source for this task alone, which it will bind at a path within a mount point. No client can remove or replace what is added to a view.
+func (t *Task) NewView(dir *os.File, mountPoint, at string, backing Backing) (source string, err error) {
+	out, err := t.call(dir, message{Operation: opNewView, Path: []byte(at), From: uint64(len(mountPoint)), Task: taskFields{Backing: backing}})
 	return out.Source, err
 }
 

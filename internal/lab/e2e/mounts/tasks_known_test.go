@@ -15,3 +15,10 @@ func TestATaskThatOnlyReadSucceedsWithoutTheHostsProcfs(t *testing.T) {
 		testReaderBeside(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, "chmod 600 out/log")
 	})
 }
+
+func TestATaskPassesByItsOtherGroupsWithoutTheHostsProcfs(t *testing.T) {
+	needRoot(t)
+	known.Bug(t, "desk-pin-refuses-a-group-member-in-a-container", func(t *testing.T) {
+		testTaskOfAGroupsMember(t, dirs{a: startWithoutHostsProcfs(t).MountPath(0)})
+	})
+}
