@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +26,9 @@ const (
 	// whose own range leaves fewer than fewestPorts.
 	usualEnd, fewestPorts = 32768, 1024
 )
+
+// ownerLimit is how long the directory of another cluster has to answer.
+const ownerLimit = 2 * time.Second
 
 // endPort takes the text of the kernel's ip_local_port_range.
 func endPort(outgoing []byte) int {
@@ -66,6 +71,8 @@ func claimPorts(count int, owner string, save func(first int) error) error {
 // dropStaleClaims removes this user's, since other users may not be able to see that their owners are gone.
 func dropStaleClaims(dir *os.File, claims string) {
 	names, _ := dir.Readdirnames(0) // What is missed now goes the next time.
+	var looks sync.WaitGroup        // Side by side, so that all owners that hang cost one wait.
+	defer looks.Wait()
 	for _, name := range names {
 		block, _, _ := strings.Cut(name, ".")
 		port, err := strconv.Atoi(block)
@@ -75,7 +82,7 @@ func dropStaleClaims(dir *os.File, claims string) {
 		}
 		// Its maker has the block reserved until the owner exists, so that is looked at first.
 		if free, err := isUnreserved(dir, port, portBlock); free && err == nil {
-			isClaimed(claims, []string{name}, port)
+			looks.Go(func() { isClaimed(claims, []string{name}, port) })
 		}
 	}
 }
@@ -144,14 +151,31 @@ func isClaimed(claims string, names []string, first int) bool {
 			continue
 		}
 		link := filepath.Join(claims, name)
-		if owner, err := os.Readlink(link); err == nil {
-			if _, err := os.Stat(owner); !errors.Is(err, fs.ErrNotExist) {
-				return true
-			}
+		if owner, err := os.Readlink(link); err == nil && mayExist(owner) {
+			return true
 		}
 		_ = os.Remove(link) // Another user's stays, and does no harm.
 	}
 	return false
+}
+
+// statOwner is replaced by a test.
+var statOwner = os.Stat
+
+// mayExist takes an owner whose file system does not answer to exist. The call cannot be
+// interrupted, so it is left behind, and changes nothing when it ends.
+func mayExist(owner string) bool {
+	stat, result := statOwner, make(chan error, 1)
+	go func() {
+		_, err := stat(owner)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return !errors.Is(err, fs.ErrNotExist)
+	case <-time.After(ownerLimit):
+		return true
+	}
 }
 
 func blockIsFree(first int) bool {
