@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -97,19 +98,23 @@ func (u *update) punch(file *pb.Inode, hole *pb.Hole) {
 	}
 }
 
-// withCut adds the newest cut to a list, in place of those that it covers.
-func withCut(cuts []*pb.Inode_Cut, newest *pb.Inode_Cut) []*pb.Inode_Cut {
+// appendCut gives a file its newest cut, in place of those that it covers. One that a snapshot has
+// followed stays, since only its position tells that the snapshot does not hold its objects.
+func (u *update) appendCut(file *pb.Inode, newest *pb.Inode_Cut) {
 	covered := func(cut *pb.Inode_Cut) bool {
+		if u.Level >= level.Three && cut.Position < min(file.Context.GetSequence(), newest.Position) {
+			return false
+		}
 		return cut.Index >= newest.Index && records.EndOf(cut) <= records.EndOf(newest)
 	}
-	return append(slices.DeleteFunc(cuts, covered), newest)
+	file.Cuts = append(slices.DeleteFunc(file.Cuts, covered), newest)
 }
 
 func (u *update) addCut(file *pb.Inode, index, end uint64) {
 	if end == maxObjects {
 		end = 0
 	}
-	file.Cuts = withCut(file.Cuts, &pb.Inode_Cut{Index: index, End: end, Generation: file.Generation, Position: uint64(u.Now)})
+	u.appendCut(file, &pb.Inode_Cut{Index: index, End: end, Generation: file.Generation, Position: uint64(u.Now)})
 	u.cut[realm.Ino(file.Ino)] = true
 	kv.Set(u.state, u.keys.cut.Uint(file.Ino), nil)
 }
@@ -133,7 +138,7 @@ func (u *update) dropHidden(file *pb.Inode) {
 		lowest := slices.MinFunc(file.Cuts, func(a, b *pb.Inode_Cut) int { return cmp.Compare(a.Index, b.Index) })
 		for object := range u.Objects(realm.Ino(file.Ino), lowest.Index, records.EndOf(lowest), realm.Live) {
 			if u.drops >= u.dropsPerCommand {
-				moveCuts(file, object.Index)
+				u.moveCuts(file, object.Index)
 				return
 			}
 			u.drops++
@@ -141,18 +146,18 @@ func (u *update) dropHidden(file *pb.Inode) {
 				u.SetObject(file, &pb.Object{Index: object.Index})
 			}
 		}
-		moveCuts(file, records.EndOf(lowest))
+		u.moveCuts(file, records.EndOf(lowest))
 	}
 }
 
 // moveCuts notes that no object below an index is hidden any more.
-func moveCuts(file *pb.Inode, index uint64) {
+func (u *update) moveCuts(file *pb.Inode, index uint64) {
 	cuts := file.Cuts
 	file.Cuts = nil
 	for _, cut := range cuts {
 		cut.Index = max(cut.Index, index)
 		if cut.Index < records.EndOf(cut) {
-			file.Cuts = withCut(file.Cuts, cut)
+			u.appendCut(file, cut)
 		}
 	}
 }

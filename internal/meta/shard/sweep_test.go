@@ -90,6 +90,25 @@ func TestASnapshotDuringASweepHoldsNothingThatWasCutOff(t *testing.T) {
 	w.judges(last, pb.JudgeReply_RELEASED)
 }
 
+func TestASnapshotBetweenTwoQuickTruncationsHoldsOnlyWhatItShows(t *testing.T) {
+	const count = 6 * dropsPerCommand
+	w := newWorld(t)
+	step := w.changing("/cache", 0, count*realm.ObjectSize, upTo(count)...)
+	w.do(step)
+	halving := w.changing("/cache", count/2*realm.ObjectSize, count/2*realm.ObjectSize)
+	w.do(halving)
+	between := w.snapshot("/")
+	w.do(w.changing("/cache", 0, 0))
+	for w.sweepOnce() {
+		w.restart()
+	}
+	written := step.GetChanges().Files[0]
+	w.shows(w.ino("/cache"), realm.Position(between.Sequence), content{}.after(written).after(halving.GetChanges().Files[0]))
+	for _, staged := range written.Objects[count/2:] {
+		w.judges(staged.Object.Version, pb.JudgeReply_RELEASED)
+	}
+}
+
 func TestAFileThatIsCutFasterThanItIsSweptWaits(t *testing.T) {
 	const count = 1000
 	w := newWorld(t)
