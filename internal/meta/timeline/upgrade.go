@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,45 @@ func (m *Machine) listOldMounts(status *pb.UpgradeStatus) {
 	}
 }
 
+// lastReports returns the set of the latest reports of the servers that are up.
+func (l *leader) lastReports() map[any]bool {
+	reports := map[any]bool{}
+	current, metas := l.crews()
+	for _, address := range current.Metas {
+		if heard := metas[address]; heard.Program() != nil {
+			reports[heard.Report] = true
+		}
+	}
+	health := l.storeHealth()
+	for _, store := range l.clusterMap().Present() {
+		if status := health[store.Id].Status; status != nil && !store.Down {
+			reports[status] = true
+		}
+	}
+	return reports
+}
+
+// awaitReports returns when each server has reported again, or counts as silent.
+func (l *leader) awaitReports(ctx context.Context) error {
+	for old := l.lastReports(); len(old) > 0; {
+		if err := cmp.Or(wire.Sleep(ctx, tick), l.group.Barrier(ctx)); err != nil {
+			return err
+		}
+		latest := l.lastReports()
+		maps.DeleteFunc(old, func(report any, _ bool) bool { return !latest[report] })
+	}
+	return nil
+}
+
 func (l *leader) finishUpgrade(ctx context.Context, request *pb.UpgradeRequest) (*pb.UpgradeStatus, error) {
+	if before, err := l.upgradeStatus(ctx, request); err != nil {
+		return nil, err
+	} else if before.Level < before.Target {
+		// A server may have gone back since its last report, and one more may have been on its way.
+		if err := cmp.Or(l.awaitReports(ctx), l.awaitReports(ctx)); err != nil {
+			return nil, err
+		}
+	}
 	current, _ := l.crews() // Before the check, so that the change is refused if a meta node joins in between.
 	status, err := l.upgradeStatus(ctx, request)
 	if err != nil {
