@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/meta/shard/sums"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -17,9 +19,14 @@ import (
 // Two shards must not both give away the last names of a quota, or the room for a large file. So a leader claims that, and only then
 // asks what the others have claimed: of two that do so at once, at least one sees the other. A claim may come
 // to nothing, so it refuses nobody. Whoever finds one in the way withdraws, and tries again.
+//
+// A size that a client announces is the same for a file's growth, and the two kinds heed each other. A client
+// may stall, so after rivalLimit each takes the other's room for used.
+
+const rivalLimit = time.Second
 
 // claimRoom settles the marks of some steps. The caller calls release once they have been carried out.
-func (l *leader) claimRoom(ctx context.Context, steps []*pb.Step, demands []demand) (release func(), _ error) {
+func (l *leader) claimRoom(ctx context.Context, session realm.Session, steps []*pb.Step, demands []demand) (release func(), _ error) {
 	wanted := l.scarceRoom(demands)
 	if len(wanted) == 0 || !slices.ContainsFunc(steps, func(step *pb.Step) bool { return !step.OverQuota }) || !l.isAtLevelThree() {
 		return func() {}, nil
@@ -30,19 +37,64 @@ func (l *leader) claimRoom(ctx context.Context, steps []*pb.Step, demands []dema
 		return nil, err
 	}
 	defer leave()
-	for backoff := (wire.Backoff{}); ctx.Err() == nil; _ = backoff.Wait(ctx) {
+	for backoff, began := (wire.Backoff{}), time.Now(); ctx.Err() == nil; _ = backoff.Wait(ctx) {
 		release = l.accounts.book.Claim(wanted)
 		rivals := l.claimsIn(ctx, dirs)
 		for dir, own := range wanted {
 			rivals[dir] = rivals[dir].Minus(own)
 		}
 		l.claimsIn(ctx, dirs) // A claim that had just ended may have become an inode on a shard that answered earlier.
-		if slices.Equal(l.markSteps(steps, demands, nil), l.markSteps(steps, demands, rivals)) && ctx.Err() == nil {
+		taken := map[uint64]sums.Sum{}
+		for dir, own := range wanted {
+			if quota.IsLarge(own) {
+				announced := sums.Sum{Bytes: int64(l.describeQuota(session, dir).AnnouncedBytes)}
+				if rivals[dir] = rivals[dir].Plus(announced); time.Since(began) > rivalLimit {
+					taken[dir] = announced
+				}
+			}
+		}
+		if slices.Equal(l.markSteps(steps, demands, taken), l.markSteps(steps, demands, rivals)) && ctx.Err() == nil {
 			return release, nil
 		}
 		release()
 	}
 	return nil, ctx.Err()
+}
+
+func (l *leader) describeQuota(session realm.Session, dir uint64) (described *pb.Quota) {
+	l.group.View(func(pebble.Reader) { described = l.accounts.book.DescribeTo(session, &l.machine.meter, dir) })
+	return described
+}
+
+// awaitClaims waits until no claim is in the way of the size that a session has announced for a file.
+// It returns those that have outlasted rivalLimit.
+func (l *leader) awaitClaims(ctx context.Context, session realm.Session, ino realm.Ino) map[uint64]sums.Sum {
+	var dirs []uint64
+	l.group.View(func(state pebble.Reader) {
+		if r := l.machine.records.Read(state); l.machine.leased[session][ino] && l.machine.level() >= level.Three {
+			if file := r.Inode(ino, realm.Live); file.GetAnnounced() > file.GetSize() {
+				for _, limit := range l.byteLimits(r, file, session) {
+					dirs = append(dirs, limit.Dir)
+				}
+			}
+		}
+	})
+	for backoff, began := (wire.Backoff{}), time.Now(); len(dirs) > 0; _ = backoff.Wait(ctx) {
+		claims := l.claimsIn(ctx, dirs)
+		maps.DeleteFunc(claims, func(_ uint64, claim sums.Sum) bool { return claim.Bytes == 0 })
+		if len(claims) > 0 {
+			l.claimsIn(ctx, dirs) // As in claimRoom.
+		}
+		maps.DeleteFunc(claims, func(dir uint64, claim sums.Sum) bool {
+			described := l.describeQuota(0, dir)
+			described.UsedBytes += described.AnnouncedBytes
+			return quota.Fits(described, sums.Sum{Bytes: claim.Bytes})
+		})
+		if len(claims) == 0 || time.Since(began) > rivalLimit || ctx.Err() != nil {
+			return claims
+		}
+	}
+	return nil
 }
 
 // scarceRoom returns what some steps would add to each quota in which that needs a claim.

@@ -31,6 +31,10 @@ func (l *leader) quotas(ctx context.Context, request *pb.QuotasRequest) (reply *
 	if err := l.awaitReports(ctx); err != nil {
 		return nil, err
 	}
+	var claims map[uint64]sums.Sum
+	if request.Fresh {
+		claims = l.awaitClaims(ctx, realm.Session(request.Header.Session), ino)
+	}
 	reply = &pb.QuotasReply{Unsure: request.Fresh && m.meter.Any() && !l.gather(ctx)}
 	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
 		var dirs []uint64
@@ -63,6 +67,7 @@ func (l *leader) quotas(ctx context.Context, request *pb.QuotasRequest) (reply *
 				break
 			}
 			described := l.accounts.book.DescribeTo(realm.Session(request.Header.Session), &m.meter, dir)
+			described.AnnouncedBytes += claims[dir].ClampedBytes()
 			if request.Paths && scope.seesDir(realm.Ino(dir), realm.Live) { // Another of a file's links may be hidden.
 				described.Path = r.Path(realm.Ino(dir))
 			}
@@ -140,7 +145,7 @@ func (l *leader) screen(ctx context.Context, request *pb.CommitRequest) (moved [
 		l.gather(ctx)
 		l.markSteps(request.Steps, demands, nil)
 	}
-	release, err := l.claimRoom(ctx, request.Steps, demands)
+	release, err := l.claimRoom(ctx, realm.Session(request.Header.Session), request.Steps, demands)
 	if err != nil {
 		endTurn()
 		return nil, nil, err

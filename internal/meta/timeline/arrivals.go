@@ -68,16 +68,22 @@ func arrivalBy(way []*pb.TimelineDir_Move, top uint64) (position uint64) {
 	return position
 }
 
+// latestArrival also allows for the moves of which there is no record.
+func (m *Machine) latestArrival(state pebble.Reader, ino, top uint64) uint64 {
+	position := arrival(state, ino, top)
+	if ino == top || m.recovering() { // A recovery only repeats what was allowed.
+		return position
+	}
+	return max(position, m.totals.LostMovesUntil)
+}
+
 func (l *leader) arrival(ctx context.Context, request *pb.ArrivalRequest) (reply *pb.ArrivalReply, _ error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	l.group.View(func(state pebble.Reader) {
 		if inside(state, wire.Caller(ctx), request.Top) {
-			reply = &pb.ArrivalReply{Position: arrival(state, request.Dir, request.Top)}
-			if request.Dir != request.Top && !l.machine.recovering() { // A recovery only repeats what was allowed.
-				reply.Position = max(reply.Position, l.machine.totals.LostMovesUntil)
-			}
+			reply = &pb.ArrivalReply{Position: l.machine.latestArrival(state, request.Dir, request.Top)}
 		}
 	})
 	if reply == nil {

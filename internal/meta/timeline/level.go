@@ -34,6 +34,9 @@ func (u update) raise(to int32) {
 	}
 	u.totals.Level = to
 	u.state.Omit(nil)
+	if was < level.One && u.level() >= level.Three { // Those releases kept no record of moves.
+		u.totals.LostMovesUntil = u.next()
+	}
 	if u.totals.Recovery.GetStage() == pb.Recovery_HALTED {
 		return
 	}

@@ -229,8 +229,11 @@ const spareNames = 1024
 // spareBytes is by how much each mount may overshoot a quota.
 const spareBytes = 64 << 20
 
+// IsLarge reports whether an amount has more bytes than a quota may admit by mistake.
+func IsLarge(more sums.Sum) bool { return more.Bytes > spareBytes }
+
 // NeedsClaim reports whether a quota might not have room for some names, if every shard admitted as many,
 // or for more bytes than may be admitted by mistake.
 func NeedsClaim(quota *pb.Quota, more sums.Sum) bool {
-	return more.Files > 0 && !Fits(quota, sums.Sum{Files: urgentShare*more.Files + spareNames}) || quota.Bytes != 0 && more.Bytes > spareBytes
+	return more.Files > 0 && !Fits(quota, sums.Sum{Files: urgentShare*more.Files + spareNames}) || quota.Bytes != 0 && IsLarge(more)
 }
