@@ -351,7 +351,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A patch of coded data left three copies in the trash for a week](bug-patched-coded-file-stays-in-the-trash.md) | Fixed |
 | [After a recovery, an owner could roll back others' work that had been moved in](bug-recovery-forgets-that-a-tree-was-moved-in.md) | Fixed |
 | [A repeated rollback undid a deletion that no disk had lost](bug-fix3-repeat-undoes-a-deletion-on-the-kept-crew.md) | Fixed |
-| [A large rename and another mount's truncation both get a quota's last room](bug-fix3-large-move-beside-a-truncation-passes-a-quota.md) | Open |
+| [A large rename and another mount's truncation both get a quota's last room](bug-fix3-large-move-beside-a-truncation-passes-a-quota.md) | Fixed |
 | [The same old disks, started twice, served half a rollback](bug-old-disks-twice-serve-half-a-rollback.md) | Fixed |
 
 | Wrong answers | State |
@@ -427,6 +427,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery served half of the first of two rollbacks, in a directory that had been moved out after both](bug-moved-out-of-an-earlier-torn-rollback.md) | Fixed |
 | [Moving or removing a directory hides its deeds from a limited supervisor](bug-moving-a-directory-hides-its-deeds.md) | Fixed |
 | [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Partly fixed |
+| [A recovery does not notice a torn rollback of the first releases](bug-first-releases-torn-rollback-is-unnoticed.md) | Open |
+| [A snapshot between two quick truncations kept data that it did not show](bug-snapshot-between-truncations-keeps-data.md) | Fixed |
 | [With `--kernel-cache`, a short pause gave old names, modes and bytes](bug-kernel-cache-is-wrong-after-a-pause.md) | Fixed |
 | [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Partly fixed |
 | [A snapshot could have a later change without an earlier one](bug-snapshot-is-not-one-point-in-time.md) | Fixed |
@@ -477,7 +479,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A `sync` of half a second take onto the first makes it safe](bug-fix-sync-hides-a-mixed-take.md) | Fixed |
 | [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Fixed |
 | [The remains of a snapshot gave another file's bytes under a path](bug-fix-remains-serve-another-files-bytes.md) | Fixed |
-| [In a half-upgraded cluster, remains gave older bytes with no error](bug-fix-half-upgraded-remains-serve-older-bytes.md) | Fixed |
+| [In a half-upgraded cluster, remains gave older bytes with no error](bug-fix-half-upgraded-remains-serve-older-bytes.md) | Partly fixed |
 | [A purge that was refused had already deleted the snapshots](bug-restricted-refused-purge-deletes-the-snapshots.md) | Fixed |
 | [A diff left out changes that its user could read](bug-restricted-diff-says-no-changes-in-a-readable-directory.md) | Fixed |
 | [A rollback's preview said "No changes.", and the rollback removed a colleague's work](bug-restricted-rollback-previews-no-changes-and-removes-work.md) | Fixed |
@@ -497,7 +499,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`chmod -R g+s` made a mirror send every file again](bug-connector-setgid-resends-every-file.md) | Fixed |
 | [In a container, `sync` gave an unmapped owner's file to nobody](bug-connector-sync-gives-unmapped-files-to-nobody.md) | Fixed |
 | [The library's `Link` missed a name that was replaced](bug-connector-library-link-misses-a-replaced-name.md) | Fixed |
-| [Beside a backup, deleting files or coding them filled the cluster](bug-upkeep-deleting-fills-a-coded-cluster.md) | Fixed |
+| [Beside a backup, deleting files or coding them filled the cluster](bug-upkeep-deleting-fills-a-coded-cluster.md) | Partly fixed |
 | [After a reset, a program whose mapping had kept its lock went on without it](bug-connector-mapped-lock-holder-passes-a-reset.md) | Fixed |
 | [A dead store that had been replaced could not be removed](bug-upkeep-replaced-store-cannot-be-removed.md) | Fixed |
 | [A full cluster with a dead store could not accept its recovery](bug-upkeep-full-cluster-cannot-accept-or-remove.md) | Fixed |
@@ -574,7 +576,14 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [One user's mappings slow every change on the mount](bug-one-users-mappings-slow-the-others.md) | Open |
 | [A credential could not be renewed once one of its subtrees was removed](bug-no-renewal-after-a-subtree-is-removed.md) | Fixed |
 | [A mirror took its own late close for a change at its destination](bug-mirror-takes-a-late-close-for-a-change.md) | Fixed |
-| [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Fixed, but for a limit |
+| [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Partly fixed |
+| [On a very slow link, the first reads and writes stall](bug-first-objects-travel-three-times.md) | Open |
+| [After a move, `du` waits for all of a shard's hard links](bug-du-waits-for-all-hard-links.md) | Open |
+| [One step of files with very many links holds up a shard's other users](bug-step-of-much-linked-files-is-heavy.md) | Open |
+| [A restart during the last pass of a drain stops a crew of three](bug-restart-in-a-drain-stops-a-crew-of-three.md) | Open |
+| [A credential with over 20 KiB of paths is not renewed while its mounts run](bug-large-credential-is-not-renewed.md) | Open |
+| [`realmfs up` waited for another cluster's hung file system](bug-up-waits-for-another-clusters-disk.md) | Fixed |
+| [`upgrade finish` missed a server that had just gone back](bug-finish-misses-a-server-that-went-back.md) | Fixed |
 | [Among 10,000 sessions, a silent leader got every idle client fenced](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md) | Fixed |
 | [A mount's lookups waited for seconds while tasks started on its machine](bug-lookups-wait-for-the-table-of-mounts.md) | Fixed |
 | [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Fixed |
@@ -666,6 +675,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
 | [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Partly |
 | [A limited client can read what a truncation cut off a file before that was moved in](bug-permit-shows-what-was-cut-off.md) | Open |
+| [An owner's rollback can undo others' work that the first releases moved in](bug-first-releases-moves-are-unknown.md) | Partly fixed |
 | [One user's pinned tasks fill the memory of a shared mount](bug-one-users-tasks-fill-a-mount.md) | Fixed |
 | [Any user could keep a restarted mount from ending its predecessor's session](bug-user-takes-the-directory-of-session-files.md) | Fixed |
 | [Root's `sync` made a user's file setuid root](bug-sync-gives-a-planted-file-setuid.md) | Fixed |

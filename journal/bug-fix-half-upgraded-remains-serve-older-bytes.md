@@ -1,6 +1,6 @@
 # In a half-upgraded cluster, remains gave older bytes with no error
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** An independent tester of the recovery's fixes (a model).
 
@@ -13,3 +13,6 @@
 **Test** `TestRemainsWaitForEveryMetaThatWouldNotKnowThem` in `internal/meta/timeline`.
 
 **Cost** That wait.
+
+**What is left** Waiting for absent metas too would keep a recovery waiting for the very nodes that were lost. Only the level shuts an old meta out, and raising it unasked would stop old stores.
+`TestRemainsAreNotLeftToAnAbsentMetaThatMayNotKnowThem` is expected to fail. It shows the gap in the guard, and does not run the old program.

@@ -1,6 +1,6 @@
 # A launch drowned undersized metas in probes for their leaders
 
-**State** Fixed, but for a limit.
+**State** Partly fixed.
 
 **Kind** Hangs and crashes.
 
@@ -34,3 +34,6 @@ A detour round a broken link begins after 9 to 17 s.
 **Limit** One core is still too little: leaders lose their majority, and saves wait for most of the launch.
 
 **Test** `TestACrowdLeavesBusyMetasTheirTimeForWork` counts about 130 probes for 90 slow calls, against 1,153 before. `TestAnIdleClientOfALargeFarmOutlastsASilentLeader` checks that the restraint fences nobody.
+
+**What is left** That cost breaks O36. `TestOneOfThousandsLeavesABusyLeaderThatPauses` in `internal/wire` is expected to fail: one of 5,000 callers was 6.7 s late, and one of ten under a second.
+Quicker probes would bring the first bug back, so a new leader would have to tell its clients. That was not built.

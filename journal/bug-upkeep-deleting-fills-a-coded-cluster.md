@@ -1,6 +1,6 @@
 # Beside a backup, deleting files or coding them filled the cluster
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** An independent tester of the operator's tools (a model).
 
@@ -14,4 +14,8 @@
 
 **Cost** Between seven eighths and full, nothing is coded beside a backup.
 
-**Its tester** saw the first script still fail in 1 of 9 runs, on busy cores. The cause is not known. A write that had briefly found no room would do it, since the cluster then counts as full for ten minutes.
+**Its tester** saw the first script still fail in 1 of 9 runs, on busy cores. A write that has briefly found no room does the same, since the cluster then counts as full for ten minutes.
+`TestOneRefusedWriteDoesNotLetCodingFillAClusterBesideABackup` in `internal/lab/sim` shows that, and is expected to fail.
+
+**Tried** Taking the last eighth only while the present map has no group with room. That test then passed. But a full cluster that always has a backup stopped coding once it had a little room:
+`TestAFullClusterGetsRoomBackThoughThereIsAlwaysABackup` failed in 2 of 15 runs, and in none of 15 without the change. So it was undone.
