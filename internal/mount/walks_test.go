@@ -121,7 +121,6 @@ func TestAStepThroughADirectoryWithOldTimesTakesOneRead(t *testing.T) {
 		root, shot := m.in(".").node, m.in("shot").node
 		old := m.getAttr(shot)
 		m.ok(m.other.FS().Mkdir(m.Context(), "shot/take", 0o755))
-		time.Sleep(client.MaxAge)
 		m.getAttr(root)
 		m.wantReads("its lookup", 0, func() { m.lookup(root, "shot") })
 		m.wantReads("its attributes", 1, func() {
