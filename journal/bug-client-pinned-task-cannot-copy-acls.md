@@ -40,7 +40,9 @@ If that mode alone would give anybody more, the `chmod` fails with EPERM and lea
 
 **Cost** `shutil.copy2` now fails there. `sed -i` still only warns, and its result also keeps out those whom the ACL let in. A program that takes those three steps for another reason is refused too.
 
-**What is left** No ACL is copied. The mode still lets barred users in if the mount cannot see the thread or is replaced between the steps, if either file is on another file system, or if the program sets the mode first.
+**Its tester** (a model) tried 24 commands in 5 layouts, and found that this failed `copy2` for the commonest ACLs, which only let a colleague write. So a mode passes if it adds only the group's right to write.
+
+**What is left** No ACL is copied, and the copy's group can gain that right. The mode still lets barred users in if the mount cannot see the thread or is replaced between the steps, if either file is on another file system, or if the program sets the mode first.
 So it does if the kernel has kept the source's ACL, as in a pinned directory, and the program lists no attributes. `cp -p` is such a one, but exits with 1.
 
 **Test** `TestAUsersTaskThatCannotCopyAnACLLetsNoBarredUserIn`. `TestReproducers/client-pinned-task-cannot-copy-acls` is expected to fail.

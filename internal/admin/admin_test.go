@@ -224,6 +224,10 @@ func TestHealthNeedsEveryCondition(t *testing.T) {
 		}, "all 2 in rack9; all of that data has three copies elsewhere; start what has stopped, or if it is gone for good: realmfs stores remove --domain rack9"},
 		"store being drained": {func(s *scene) { s.timeline.Map.Stores[0].Draining = true }, "stores undrain s1"},
 		"narrow group":        {func(s *scene) { s.timeline.Map.Stores[3].Domain = "rack9" }, "1 of 1 replica groups span too few failure domains: group 1"},
+		"meta being drained":  {func(s *scene) { s.roster.Draining = []string{"m2"} }, "m2 is being drained"},
+		"drain in a restored backup": {func(s *scene) {
+			s.roster.Draining, s.timeline.Recovery = []string{"m2"}, &pb.Recovery{Backup: 1, Stage: pb.Recovery_OVER, Pending: true}
+		}, ""},
 		"one wrong clock": {func(s *scene) {
 			s.metas[0].Clock, s.metas[1].Clock, s.stores[0].Clock, s.stores[1].Clock = 1e9, 1e9+30, 1e9+3630, 1e9
 		}, "differ from the others': store 1 (+60 min);"},

@@ -195,6 +195,7 @@ func Status(ctx context.Context, network wire.Network, target Target) (*Report, 
 	broken, metas := make(chan []link), slices.Clone(s.Metas)
 	go func() { broken <- findBrokenLinks(ctx, s.node, metas) }()
 	cluster := s.askTimeline(ctx)
+	s.explainMetaDrains()
 	uninformed := s.askShards(ctx)
 	if !s.Partial {
 		s.cluster = cluster
@@ -353,6 +354,17 @@ func (s *survey) findLeaders(members []string, answers []answer[pb.MetaStatus]) 
 	return leaderless
 }
 
+func (s *survey) explainMetaDrains() {
+	if s.Recovery != nil && !s.Recovery.Accepted { // No seat changes hands until then, and the runbook first waits for health.
+		return
+	}
+	for _, meta := range s.Metas {
+		if meta.Draining && meta.Crew >= 0 {
+			s.awaits("%s is being drained, which needs a spare and the rest of crew %d up", meta.Name, meta.Crew)
+		}
+	}
+}
+
 func (s *survey) askMetas(ctx context.Context) error {
 	members, answers, err := s.findMetas(ctx)
 	if err != nil {
@@ -377,14 +389,11 @@ func (s *survey) askMetas(ctx context.Context) error {
 		meta := MetaReport{Name: s.name(address, "meta "+address), Address: address, State: Up}
 		crew, _ := roster.Seat(s.roster, address)
 		meta.Crew, meta.Draining = slices.Index(s.roster.Crews, crew), slices.Contains(s.roster.Draining, address)
-		if meta.Draining && crew != nil {
-			s.awaits("%s is being drained, which needs a spare and the rest of crew %d up", meta.Name, meta.Crew)
-		}
 		if a := answers[i]; a.err != nil {
 			meta.State = Silent
 			trouble := Trouble{
 				What:     fmt.Sprintf("%s does not answer: %v", meta.Name, a.err),
-				Response: "its crew works while most of it is up; a spare, if there is one, will take its seat",
+				Response: "its crew works while most of it is up; a spare, if there is one, will take its seat, though not while a recovery is unaccepted",
 				Advice:   fmt.Sprintf("start it, or if it is gone for good: realmfs metas remove %s", address),
 			}
 			if crew == nil {

@@ -111,7 +111,7 @@ func (f *backupRestoreFlags) restore(cmd *cobra.Command) (err error) {
 func (f *backupRestoreFlags) advise(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrExpired):
-		return fmt.Errorf("%w. Restore a newer one; if there is none, give --accept-missing-data", err)
+		return fmt.Errorf("%w. Name another backup in --from, newer or older; only if all have expired, give --accept-missing-data", err)
 	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w. If every crew has some node left, 'realmfs force-recovery' loses less; otherwise give --set-aside", err)
 	case errors.Is(err, backup.ErrFewStores) && f.data != "":

@@ -308,7 +308,8 @@ func (f *credentialFlags) revoke(cmd *cobra.Command, which string) error {
 			return err
 		}
 		if err := backup.AwaitNoted(cmd.Context(), network, metas, serial); err != nil {
-			return fmt.Errorf("the credential is revoked, but a restore or a forced recovery could undo that: %w; repeat this once they are up", err)
+			return fmt.Errorf("the credential is revoked, but a restore or a forced recovery could undo that: %w; once they are up, run 'realmfs credential revoke %s'",
+				err, credential.FormatSerial(serial)) // By then the name may be its replacement's.
 		}
 		if f.json {
 			return printJSON(cmd, map[string]string{"serial": credential.FormatSerial(serial), "state": "revoked"})

@@ -105,7 +105,8 @@ func (r *request) refuseBareMode(in *fuse.SetAttrIn) error {
 	}
 	safe := acl.File{Mode: mode, List: begun.source}.SafeMode()
 	// Beside an ACL that the file has inherited, the group's bits are only a mask.
-	if safe == mode || attr.ACL != "" && (safe^mode)&syscall.S_IRWXO == 0 {
+	// Nearly every ACL that lets somebody write would give the copier's group that right, so that alone must pass.
+	if (safe^mode)&^syscall.S_IWGRP == 0 || attr.ACL != "" && (safe^mode)&syscall.S_IRWXO == 0 {
 		return nil
 	}
 	if _, err := r.setAttrIfAllowed(capabilitiesFor(in), client.AttrChange{Mode: &safe}); err != nil {

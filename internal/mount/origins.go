@@ -196,7 +196,7 @@ func (r *request) withoutBystanders(suspects []*task) []*task {
 	}
 	areBystanders := func(limit time.Duration, some ...*task) bool {
 		views := r.tasks.viewNames(some)
-		may, known := r.ask(limit, func(t caller.Thread) bool { return t.MayHaveBound(r.tasks.gatePrefix, views) })
+		may, known := r.ask(limit, func(t caller.Thread) bool { return t.MayHaveBound(views) })
 		return known && !may
 	}
 	if len(suspects) > 1 && areBystanders(briefly, suspects...) { // This only saves time.

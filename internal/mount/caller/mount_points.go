@@ -157,16 +157,23 @@ func (d descriptor) Read(p []byte) (int, error) {
 
 // BoundNames returns, in the order of a thread's table, the sources of its binds that lie in a directory whose name has some prefix.
 // It finds none in this process's own namespace.
-func BoundNames(thread uint32, prefix string) []string {
+func BoundNames(thread uint32, prefix string) (names []string) {
 	theirs, _ := os.Readlink(pathOf(thread, "ns/mnt"))
 	if ours, err := os.Readlink("/proc/self/ns/mnt"); err == nil && ours == theirs { // Reading a table can take long.
 		return nil
 	}
-	return boundNames(read(thread, "mountinfo"), prefix)
+	for line := range strings.Lines(read(thread, "mountinfo")) {
+		_, rest, _ := strings.Cut(line, "/"+prefix)
+		source, _, _ := strings.Cut(rest, " ")
+		if parts := strings.Split(source, "/"); len(parts) > 1 {
+			names = append(names, parts[1])
+		}
+	}
+	return names
 }
 
-// MayHaveBound reports whether one of some names is among the thread's BoundNames, or its table does not tell, as after a chroot.
-func (t Thread) MayHaveBound(prefix string, names []string) bool {
+// MayHaveBound reports whether one of some random names is in the source of a thread's bind, or its table does not tell, as after a chroot.
+func (t Thread) MayHaveBound(names []string) bool {
 	table := t.read("mountinfo")
 	hasRoot := slices.ContainsFunc(strings.Split(table, "\n"), func(line string) bool {
 		const mountPoint = 4
@@ -177,16 +184,5 @@ func (t Thread) MayHaveBound(prefix string, names []string) bool {
 		root, err := os.Readlink(string(t) + "/root")
 		return root != "/" && !os.IsNotExist(err) // Otherwise it is the kernel's, or is exiting.
 	}
-	return slices.ContainsFunc(boundNames(table, prefix), func(name string) bool { return slices.Contains(names, name) })
-}
-
-func boundNames(table, prefix string) (names []string) {
-	for line := range strings.Lines(table) {
-		_, rest, _ := strings.Cut(line, "/"+prefix)
-		source, _, _ := strings.Cut(rest, " ")
-		if parts := strings.Split(source, "/"); len(parts) > 1 {
-			names = append(names, parts[1])
-		}
-	}
-	return names
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(table, name) })
 }

@@ -42,3 +42,15 @@ func TestASlowTableOfMountsHoldsUpNoCaller(t *testing.T) {
 		t.Errorf("the table that came late has %v", table.names)
 	}
 }
+
+func TestANestedTasksThreadHasBoundBothViews(t *testing.T) {
+	dir, table := t.TempDir(), "1 0 8:1 / / rw\n2 1 0:50 /.gate-0/OUTER/render/.gate-0/INNER /mnt/show/render rw\n"
+	if err := os.WriteFile(dir+"/mountinfo", []byte(table), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for view, want := range map[string]bool{"OUTER": true, "INNER": true, "OTHER": false} {
+		if got := Thread(dir).MayHaveBound([]string{view}); got != want {
+			t.Errorf("%s is bound: %v", view, got)
+		}
+	}
+}

@@ -25,6 +25,7 @@ func TestAUsersTaskThatCannotCopyAnACLLetsNoBarredUserIn(t *testing.T) {
 			copy scene by-python && exit 1
 			copy ../assets/rig rig && exit 1
 			copy open harmless; as 1003 cat harmless
+			setfacl -m u:1002:rw open; copy open shared
 			copy scene heir/scene; as 1002 cat heir/scene
 			task sed -i s/secret/edited/ scene theirs
 			for file in by-cp by-python rig heir/scene scene theirs; do as 1003 test -s $file -a ! -r $file; done
