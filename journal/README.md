@@ -878,7 +878,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A paused meta can delay a save for over a second](bug-paused-leader-delays-a-save-past-a-second.md) | Open |
 | [A context can have more than seven bytes](bug-context-has-over-seven-bytes.md) | Open |
 | [Empty groups gathered on the store that held least](bug-empty-groups-gather-on-one-store.md) | Fixed |
-| [What a workstation made in a new show was writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Fixed |
 | [The advised repeat of a revocation revoked the replacement](bug-ops-repeated-revoke-revokes-the-replacement.md) | Fixed |
 | [A restore advised missing data beside a whole backup](bug-ops-restore-advises-missing-data-beside-a-whole-backup.md) | Fixed |
 | [After a restore, `status` waited for a drain that waited for the operator](bug-ops-restored-drain-blames-the-spare.md) | Fixed |
@@ -886,3 +885,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A backup keeps what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md) | Open |
 | [A credential cannot be renewed once a subtree has been removed and rolled back](bug-ops-no-renewal-after-a-subtree-is-restored.md) | Open |
 | [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md) | Open |
+| [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Open |

@@ -16,4 +16,4 @@
 
 **Cost** What a POSIX ACL cannot say of a Windows ACL, such as an entry that denies, is no longer kept or obeyed. The farm never obeyed it. Operators must change their own copy of the configuration.
 
-**Its tester** found that the module had also done the inheriting: without it, Samba's own modes narrowed a folder's default ACL. [Wider masks](bug-desk-samba-makes-shows-writable-by-all.md) mend that, and `TestSamba` checks it.
+**Its tester** found that the module had also done the inheriting: without it, Samba's own modes narrowed a folder's default ACL. `inherit permissions` mends that, and `TestSamba` checks it.

@@ -1,13 +1,14 @@
-# What a workstation made in a new show was writable by everybody
+# What a workstation makes in a new show is writable by everybody
 
-**State** Fixed.
+**State** Open.
 
-**Found by** An independent tester of the clients and connectors (a model). It was in no release.
+**Found by** An independent tester of the clients and connectors (a model). ced2b657's configuration is right.
 
 **Seen** A folder at the top of a share got mode 1777, as did all below it, and their files 766.
 
-**Cause** [Another fix](bug-copy-samba-user-deletes-what-she-may-not.md) had added `inherit permissions`, and the top of a new file system has mode 1777.
+**Cause** [Another fix](bug-copy-samba-user-deletes-what-she-may-not.md) has added `inherit permissions`, and the top of a new file system has mode 1777.
 
-**Fix** `inherit acls` with masks of 0775, which is what ced2b657's configuration gave in six kinds of folder. With Samba's own masks, a default ACL loses its right to write.
+**What failed** `inherit acls` in its place. With masks of 0755, a default ACL loses its right to write. With 0775, a group that may only read a folder can overwrite what is put there, as that fix's tester (a model) found.
+That is worse, so it was undone. The modes had looked like ced2b657's, but there they were an ACL's mask.
 
-**Test** `TestSamba`. **Cost** None.
+**Test** The reproducer of this name is marked.

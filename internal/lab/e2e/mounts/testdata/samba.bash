@@ -72,13 +72,6 @@ setfacl -m u:nobody:rwx,g:2000:rwx,d:g:2000:rwx "$A/crew"
 user=nobody smb 'put frame crew/scene; mkdir crew/render'
 as 1001:2000 tee -a "$A/crew/scene" "$A/crew/render/frame" </dev/null
 
-# What is made in a folder that everybody may write is not everybody's.
-mkdir -m 1777 "$A/open"
-user=nobody smb 'put frame open/scene; mkdir open/render'
-for name in scene render/frame; do
-  fails 'Permission denied' as 1001:2000 tee -a "$A/open/$name" </dev/null
-done
-
 # The right to write a file is not the right to remove it, or to change its permissions.
 mkdir -m 755 "$A/locked"
 mkdir -m 1777 "$A/sticky"
