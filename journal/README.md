@@ -763,7 +763,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A forerunner tells which directories a closed one had](bug-fix4-forerunner-tells-names-in-a-closed-directory.md) | Fixed |
 | [A first take is mixed if its tasks save twice and one frame ran ahead](bug-denoised-first-take-is-mixed.md) | Open |
 | [A frame's directory that is put back after a trial mixes its take](bug-frame-that-is-put-back-is-mixed.md) | Open |
-| [A whole take is mixed if a crashed task is retried in a new frame directory](bug-retried-frame-directory-mixes-a-whole-take.md) | Open |
+| [A whole take is mixed if a crashed task is retried in a new frame directory](bug-retried-frame-directory-mixes-a-whole-take.md) | Partly fixed |
+| [A sync of the live tree leaves its copy mixed after half a take is rolled back](bug-sync-after-a-rollback-leaves-its-copy-mixed.md) | Open |
+| [A mirror of the last release skips a snapshot that was being checked](bug-old-mirror-skips-a-checked-snapshot.md) | Open |
 | [A finished shot such as `1001/beauty.1001.exr` is never safe](bug-fix-numbered-frames-in-their-own-directories-are-refused.md) | Fixed |
 | [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Fixed |
 | [A first take is mixed if its frames are reopened and patched](bug-fix-patched-first-take-is-mixed.md) | Fixed |

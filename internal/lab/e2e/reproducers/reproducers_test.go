@@ -27,6 +27,7 @@ var certain = []string{
 	"retried-frame-directory-mixes-a-whole-take",
 	"frame-that-is-put-back-is-mixed",
 	"denoised-first-take-is-mixed",
+	"sync-after-a-rollback-leaves-its-copy-mixed",
 	"user-whole-second-take-stays-mixed",
 }
 

@@ -1,0 +1,48 @@
+//go:build knownbugs
+
+package reproducers
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+func TestAMirrorOfTheLastReleaseWaitsForASnapshotThatIsBeingChecked(t *testing.T) {
+	old := os.Getenv("OLD_RELEASE")
+	if old == "" || os.Geteuid() != 0 {
+		t.Skip("it needs root, and the last release's program in OLD_RELEASE")
+	}
+	known.Bug(t, "old-mirror-skips-a-checked-snapshot", func(t *testing.T) {
+		check := func(err error) {
+			if err != nil {
+				t.Skip(err)
+			}
+		}
+		top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0)
+		labtest.Shell(t, top, "mkdir shot; echo 1 >shot/file")
+		draft, err := control.OpenDraft(top+"/shot", "checked", 0)
+		check(err)
+		defer draft.Close()
+		mirror := exec.CommandContext(t.Context(), old, "mirror", top+"/shot", top+"/copy", "--every", "100ms")
+		check(mirror.Start())
+		t.Cleanup(func() { _ = mirror.Wait() })
+		// A mirror that waits for the draft uses up these tries.
+		labtest.Shell(t, top, "mkdir shot/.snap/later; for _ in {1..200}; do [[ -e copy/.snap/later ]] || sleep 0.1; done")
+		check(draft.Keep())
+		check(os.Mkdir(top+"/shot/.snap/last", 0o755))
+		labtest.Eventually(t, time.Minute, func() error {
+			_, err := os.Stat(top + "/copy/.snap/last")
+			return err
+		})
+		if _, err := os.Stat(top + "/copy/.snap/checked"); err != nil {
+			t.Fatal("the mirror has skipped a snapshot:", err)
+		}
+	})
+}
