@@ -27,6 +27,7 @@ import (
 //  4. An open that has made a file goes on to check its permissions. The answer to the create will do for that.
 //
 // A mount that does trust its clocks walks so too, since its operator can be wrong, unless the call is known to lead to no change by a name.
+// At a shard that refuses it a term, it walks in those calls as well.
 
 // maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
 const maxWalkers = 256
@@ -44,7 +45,7 @@ type walker struct {
 	watch   caller.Watch
 	used    time.Time
 
-	mayChange bool // Its present call may lead to a change. Only a mount that trusts its clocks sets it.
+	mustHear bool // Its present call may lead to a change, or has no term to go by. Only a mount that trusts its clocks sets it.
 }
 
 // walkers has the threads that are between two requests.
@@ -52,10 +53,42 @@ type walkers struct {
 	mu       sync.Mutex
 	byThread map[uint32]*walker
 	mounts   caller.MountTables
-	// All callers in another pid namespace are thread 0. The latest walk that any of
-	// them has begun is as new as each one's own, so it will do for rule 1.
-	hiddenMu sync.Mutex
-	hidden   client.Walk
+
+	hiddenMu    sync.Mutex // It also guards each node's hiddenWalk.
+	hiddenWalks uint64     // How many have begun.
+}
+
+// hiddenWalk is a walk of a caller in another pid namespace. All those are thread 0. For rule 1, each node
+// keeps the newest one that has ended with an answer about its attributes. A caller's own has, so that one is as new.
+// A walk that is still waiting, or that began elsewhere, would cost the caller a second round trip.
+type hiddenWalk struct {
+	walk   client.Walk
+	number uint64
+}
+
+func (r *request) beginHiddenWalk() *hiddenWalk {
+	r.walkers.hiddenMu.Lock()
+	defer r.walkers.hiddenMu.Unlock()
+	r.walkers.hiddenWalks++
+	return &hiddenWalk{r.client.BeginWalk(r.node.ID), r.walkers.hiddenWalks}
+}
+
+// putHidden must precede the answer to the request for attributes. The walk must not change afterwards.
+func (all *walkers) putHidden(n *node, w *hiddenWalk) {
+	all.hiddenMu.Lock()
+	defer all.hiddenMu.Unlock()
+	if n.hiddenWalk == nil || n.hiddenWalk.number < w.number {
+		n.hiddenWalk = w
+	}
+}
+
+func (r *request) continueHiddenWalk() client.Walk {
+	r.walkers.hiddenMu.Lock()
+	defer r.walkers.hiddenMu.Unlock()
+	if r.node.hiddenWalk == nil { // The program before a remount has given the attributes.
+		return r.client.BeginWalk(r.node.ID)
+	}
+	return r.node.hiddenWalk.walk
 }
 
 func (all *walkers) take(thread uint32) *walker {
@@ -91,7 +124,7 @@ func (all *walkers) put(thread uint32, w *walker) {
 
 // needsWalk reports whether the request's answer depends on hearing from a shard.
 func (r *request) needsWalk() bool {
-	return r.node.ID.Snapshot == 0 && (!r.client.TrustsClocks() || r.caller.Pid == 0 || r.ownWalker().mayChange)
+	return r.node.ID.Snapshot == 0 && (!r.client.TrustsClocks() || r.caller.Pid == 0 || r.ownWalker().mustHear)
 }
 
 // ownWalker returns that of the request's thread.
@@ -102,7 +135,8 @@ func (r *request) ownWalker() *walker {
 	w := r.walkers.take(r.caller.Pid)
 	if r.walker = w; r.client.TrustsClocks() {
 		call := w.watch.SystemCall(r.caller.Pid)
-		if w.mayChange = !call.OnlyLooks() && (r.node.ID.IsDir() || !call.UsesContents()); !w.mayChange {
+		w.mustHear = (!call.OnlyLooks() || r.client.LacksTerm(r.node.ID)) && (r.node.ID.IsDir() || !call.UsesContents())
+		if !w.mustHear {
 			w.checked, w.found, w.made = nil, nil, nil
 		}
 	}
@@ -115,10 +149,8 @@ func (r *request) attrContext() context.Context {
 		return r.ctx
 	}
 	if r.caller.Pid == 0 {
-		r.walkers.hiddenMu.Lock()
-		defer r.walkers.hiddenMu.Unlock()
-		r.walkers.hidden = r.client.BeginWalk(r.node.ID)
-		return new(r.walkers.hidden).Context(r.ctx)
+		r.hiddenWalk = r.beginHiddenWalk()
+		return r.hiddenWalk.walk.Context(r.ctx)
 	}
 	w := r.ownWalker()
 	if !w.continuesAt(r) {
@@ -161,9 +193,7 @@ func (r *request) checkedContext() context.Context {
 	}
 	var walk *client.Walk
 	if r.caller.Pid == 0 {
-		r.walkers.hiddenMu.Lock()
-		defer r.walkers.hiddenMu.Unlock()
-		walk = new(r.walkers.hidden)
+		walk = new(r.continueHiddenWalk())
 	} else {
 		w := r.ownWalker()
 		if w.checked != r.node {
