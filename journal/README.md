@@ -776,7 +776,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A forerunner tells which directories a closed one had](bug-fix4-forerunner-tells-names-in-a-closed-directory.md) | Fixed |
 | [A first take is mixed if its tasks save twice and one frame ran ahead](bug-denoised-first-take-is-mixed.md) | Open |
 | [A frame's directory that is put back after a trial mixes its take](bug-frame-that-is-put-back-is-mixed.md) | Open |
-| [A whole take is mixed if a crashed task is retried in a new frame directory](bug-retried-frame-directory-mixes-a-whole-take.md) | Open |
+| [A whole take is mixed if a crashed task is retried in a new frame directory](bug-retried-frame-directory-mixes-a-whole-take.md) | Partly fixed |
+| [A sync of the live tree leaves its copy mixed after half a take is rolled back](bug-sync-after-a-rollback-leaves-its-copy-mixed.md) | Open |
+| [A mirror of the last release skips a snapshot that was being checked](bug-old-mirror-skips-a-checked-snapshot.md) | Open |
 | [A finished shot such as `1001/beauty.1001.exr` is never safe](bug-fix-numbered-frames-in-their-own-directories-are-refused.md) | Fixed |
 | [Half a second take is safe once every frame has been patched](bug-fix-stamped-headers-hide-half-a-take.md) | Fixed |
 | [A first take is mixed if its frames are reopened and patched](bug-fix-patched-first-take-is-mixed.md) | Fixed |
@@ -879,4 +881,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A paused meta can delay a save for over a second](bug-paused-leader-delays-a-save-past-a-second.md) | Open |
 | [A context can have more than seven bytes](bug-context-has-over-seven-bytes.md) | Open |
 | [Empty groups gathered on the store that held least](bug-empty-groups-gather-on-one-store.md) | Fixed |
-| [What a workstation made in a new show was writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Fixed |
+| [The advised repeat of a revocation revoked the replacement](bug-ops-repeated-revoke-revokes-the-replacement.md) | Fixed |
+| [A restore advised missing data beside a whole backup](bug-ops-restore-advises-missing-data-beside-a-whole-backup.md) | Fixed |
+| [After a restore, `status` waited for a drain that waited for the operator](bug-ops-restored-drain-blames-the-spare.md) | Fixed |
+| [On a container's mount, a nested task exited with 0 without its frame](bug-fix5-nested-task-exits-0-without-its-frame.md) | Fixed |
+| [A backup keeps what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md) | Open |
+| [A credential cannot be renewed once a subtree has been removed and rolled back](bug-ops-no-renewal-after-a-subtree-is-restored.md) | Open |
+| [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md) | Open |
+| [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Open |
