@@ -25,6 +25,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	at := place{Dir: r.node, Name: name}
 	f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
+	f.table.NoteAsked(at, in.Pid)
 	if status, answered := r.lookupForTask(at, out); answered {
 		return status
 	}

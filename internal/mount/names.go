@@ -106,7 +106,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.table.Move(victim, place{})
 	}
 	if err == nil && dir {
-		f.table.NoteRemoval(at)
+		f.table.NoteRemoval(at, in.Pid)
 	}
 	return r.status(err)
 }
@@ -145,7 +145,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		f.doubtLinks(target)
 	}
 	if flags == 0 {
-		f.table.NoteRemoval(to)
+		f.table.NoteRemoval(to, in.Pid)
 	}
 	f.table.Move(target, from)
 	f.table.Move(source, to)

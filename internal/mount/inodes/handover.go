@@ -24,6 +24,7 @@ type InodeState struct {
 	Attr                       fuse.Attr
 	Owners                     []uint32
 	Moving, WasOpened, IsUsual bool
+	MayBeDead                  bool
 }
 
 // NameState is that of a Dentry.
@@ -43,7 +44,7 @@ func (t *Table[N]) Save() (State, []N) {
 		i := n.inode()
 		saved := InodeState{
 			ID: i.ID, Number: i.Number, Lookups: i.lookups, Opens: i.opens, Mappable: i.mappable, Spared: i.spared,
-			Attr: i.attr, Owners: i.owners, Moving: i.moving, WasOpened: i.wasOpened, IsUsual: t.usual[i.ID] == n,
+			Attr: i.attr, Owners: i.owners, Moving: i.moving, WasOpened: i.wasOpened, IsUsual: t.usual[i.ID] == n, MayBeDead: i.mayBeDead,
 		}
 		for _, d := range i.names {
 			if d.dir.lookups > 0 || d.dir.Number == fuse.FUSE_ROOT_ID { // The kernel has no name in a directory that it has forgotten.
@@ -64,7 +65,7 @@ func Restore[N Node[N]](state State, newNode func(client.Attr) N) (*Table[N], []
 		n := newNode(client.Attr{Node: s.ID})
 		*n.inode() = Inode[N]{
 			ID: s.ID, Number: s.Number, self: n, lookups: s.Lookups, opens: s.Opens, mappable: s.Mappable, spared: s.Spared,
-			attr: s.Attr, owners: s.Owners, moving: s.Moving, wasOpened: s.WasOpened, used: now,
+			attr: s.Attr, owners: s.Owners, moving: s.Moving, wasOpened: s.WasOpened, mayBeDead: s.MayBeDead, used: now,
 			nameChanges: 1, // No name counts as checked.
 		}
 		if t.byNumber[s.Number], nodes[index] = n, n; s.IsUsual {

@@ -40,7 +40,7 @@ func (d *Dentry[N]) isLatest() bool { return d.dir.children[d.name] == d }
 
 func (d *Dentry[N]) detach() {
 	if d.isLatest() {
-		delete(d.dir.children, d.name)
+		d.leave()
 	}
 	if d.dir.displaced[d.child.ID] == d {
 		delete(d.dir.displaced, d.child.ID)
@@ -50,22 +50,16 @@ func (d *Dentry[N]) detach() {
 // displace ends the latest answer for a name, which another client has changed.
 func (i *Inode[N]) displace(name string) {
 	d := i.children[name]
-	if delete(i.children, name); d == nil || !d.child.ID.IsDir() || d.child.ID.ReadOnly() {
+	if d == nil {
+		return
+	}
+	if d.leave(); !d.child.ID.IsDir() || d.child.ID.ReadOnly() {
 		return
 	}
 	if i.displaced == nil {
 		i.displaced = map[client.Node]*Dentry[N]{}
 	}
 	i.displaced[d.child.ID] = d
-}
-
-// NoteRemoval follows this mount's removal of a name. The kernel marks as dead the directory that it had found there, which may be a displaced one.
-func (t *Table[N]) NoteRemoval(at Place[N]) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, d := range at.Dir.inode().displaced {
-		d.child.mayBeDead = d.child.mayBeDead || d.name == at.Name
-	}
 }
 
 // IsDisplaced reports whether the kernel has been told that a directory's name leads to it no longer.
@@ -96,6 +90,7 @@ func (i *Inode[N]) addName(dir *Inode[N], name string) *Dentry[N] {
 	}
 	dir.displace(name)
 	i.removeName(dir, name)
+	i.dropFormerNames(func(f *Dentry[N]) bool { return f.dir == dir && f.name == name })
 	d = &Dentry[N]{dir: dir, name: name, child: i}
 	if dir.children == nil {
 		dir.children = map[string]*Dentry[N]{}
@@ -190,7 +185,7 @@ func (t *Table[N]) Known(at Place[N], id client.Node) (n N) {
 }
 
 func (t *Table[N]) knownLocked(at Place[N], id client.Node) *Inode[N] {
-	if d := at.latest(); id.IsDir() && d != nil && d.child.ID == id {
+	if d := at.latest(); id.IsDir() && d != nil && d.child.ID == id && !d.child.mayBeDead {
 		return d.child
 	}
 	if n, found := t.usual[id]; found {
@@ -224,6 +219,7 @@ func (t *Table[N]) Move(d *Dentry[N], to Place[N]) {
 	d.detach()
 	d.child.removeName(d.dir, d.name)
 	if to != (Place[N]{}) && d.child.lookups > 0 {
+		d.child.dropAllFormerNames() // The rename has the lock that their removal would hold.
 		d.child.addName(to.Dir.inode(), to.Name)
 	}
 }
@@ -424,6 +420,7 @@ func (t *Table[N]) EndMove(dir N, to Place[N], isTrueName bool) {
 	defer t.mu.Unlock()
 	i := dir.inode()
 	i.moving, i.names = false, nil
+	i.dropFormerNames(func(f *Dentry[N]) bool { return f.dir != to.Dir.inode() || f.name != to.Name })
 	if isTrueName && t.knownLocked(to, i.ID) == nil {
 		i.addName(to.Dir.inode(), to.Name)
 	} else {
