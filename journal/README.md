@@ -506,6 +506,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [After a restore with other stores, mounts waited and nothing said why](bug-upkeep-restore-hangs-after-stores-were-replaced.md) | Fixed |
 | [A directory that came back was listed as empty](bug-fix3-returned-directory-is-dead.md) | Fixed |
 | [An open directory that was renamed was listed as empty](bug-fix4-renamed-open-directory-is-dead.md) | Fixed |
+| [After a chmod, reads waited for a paused writer on another mount](bug-desk-read-waits-for-a-paused-writer-after-a-chmod.md) | Fixed |
+| [After a chmod, some calls wait behind a stalled truncation](bug-open-waits-for-a-stalled-truncation-after-a-chmod.md) | Open |
 | [A task exits with 0 after writing a moved-in frame in a replaced live directory](bug-fix3-moved-in-frame-in-a-replaced-live-directory-exits-0.md) | Fixed |
 | [On a container's mount, a task that only read fails for another's write](bug-fix3-reading-task-fails-for-anothers-write.md) | Partly fixed |
 | [After a container's volume was renamed, every later task in it failed](bug-desk-moved-volume-fails-every-later-task.md) | Fixed |

@@ -19,6 +19,9 @@ import (
 // that has crossed another, the end of a write or an invalidation, and then goes on with what it had. So an answer with other
 // permissions than the kernel is known to hold waits, while the mount hands them over by calls of its own and sees that
 // they have been taken. No older answer can undo that, since each has crossed those calls.
+//
+// The kernel takes no answer at all during a truncation or a fallocate, and those can wait for a client that is cut off.
+// A reader then gets another node (twins.go). A stat goes ahead, since it shows the answer itself and is not judged by it.
 
 // maxHandOvers bounds the tries for a directory. Each takes a walk from the top.
 const maxHandOvers = 10
@@ -94,6 +97,14 @@ func (h *heldPermissions) needsMoreThanALookup() (needs bool) {
 	return needs
 }
 
+// mayLackPermissions reports whether an answer with these attributes would need a hand-over. It may be called on nil.
+func (n *node) mayLackPermissions(attr fuse.Attr) (may bool) {
+	if n != nil {
+		n.permissions.locked(func() { may = n.permissions.inDoubt || n.permissions.latest != permissionsOf(attr) })
+	}
+	return may
+}
+
 // mayNameOwner reports whether a user is the latest owner, or may be until a hand-over has ended.
 func (h *heldPermissions) mayNameOwner(uid uint32) (may bool) {
 	h.locked(func() { may = h.latest.owner.Uid == uid || h.unasked && h.underWay != nil })
@@ -166,16 +177,29 @@ func (r *request) settlePermissions(n *node) error {
 				own.handOverPermissions()
 			}()
 		}
-		select {
-		case <-over:
-		case <-impatient:
+		if givesUp := r.awaitHandOver(n, over, impatient); givesUp {
 			return nil
-		case <-r.ctx.Done():
-		}
-		if r.ctx.Err() != nil {
+		} else if r.ctx.Err() != nil {
 			return syscall.EINTR
 		} else if isNew { // An earlier one may have had older permissions.
 			return nil
+		}
+	}
+}
+
+func (r *request) awaitHandOver(n *node, over <-chan struct{}, impatient <-chan time.Time) (givesUp bool) {
+	for {
+		select {
+		case <-over:
+			return false
+		case <-r.ctx.Done():
+			return false
+		case <-impatient:
+			return true
+		case <-time.After(briefPatience):
+			if r.client.AwaitsOtherWriter(r.ctx, n.ID) && r.systemCall().IsStat() {
+				return true
+			}
 		}
 	}
 }
@@ -217,7 +241,7 @@ func (r *request) offerPermissions(attr client.Attr) (offered fuse.Attr, taken f
 }
 
 // handOverToFile answers lookups of its own (self.go) until one is taken. A busy writer could cross them all, so it is kept out
-// meanwhile. One that has stalled holds the inode's lock but crosses nothing, so the tries do not wait for the lock.
+// meanwhile. A write that has stalled holds the inode's lock but crosses nothing, so the tries do not wait for the lock.
 func (r *request) handOverToFile() {
 	n := r.node
 	fd, err := r.self.open(n)

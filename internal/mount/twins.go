@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"syscall"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 //   - An open for reading by way of /proc, which makes no lookup and so comes back with the same node. The node is from an
 //     O_PATH open by a caller whom the mount cannot trace (lookup.go).
 //   - An open for reading while a cached write or a page fault waits long for another client. That may have a page locked, which the reader would need.
+//   - An open for reading after a change of permissions, while a truncation or a fallocate waits long for another client (permissions.go).
 //   - A task that has failed, on a mount that cannot see its callers (origins.go).
 //   - A hidden receiver, beside which nobody can write (receivers.go).
 
@@ -55,7 +57,19 @@ func (r *request) staysHeldUp(usual *node) bool {
 			return true
 		}
 	}
-	return false
+	return r.takesNoPermissions(usual)
+}
+
+// takesNoPermissions tries to give the usual node those of the request's node, and reports whether that has to wait for another client.
+func (r *request) takesNoPermissions(usual *node) bool {
+	attr := r.table.LastAttr(r.node)
+	if !usual.mayLackPermissions(attr) || !r.client.AwaitsOtherWriter(r.ctx, usual.ID) {
+		return false
+	}
+	usual.permissions.tell(permissionsOf(attr))
+	ctx, cancel := context.WithTimeout(r.ctx, twinPatience)
+	defer cancel()
+	return (&request{fileSystem: r.fileSystem, ctx: ctx}).settlePermissions(usual) != nil
 }
 
 // mayHaveLockedPages reports whether a cached write or a fill is waiting. It may be called on nil.

@@ -1,0 +1,70 @@
+package mounts
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+// The kernel takes no new permissions for a file while it truncates or allocates that.
+func TestAReaderGetsNewPermissionsBesideAStalledTruncation(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users, and make a pid namespace")
+	}
+	t.Run("truncate", func(t *testing.T) { testStalledResize(t, "truncate", unix.SYS_FTRUNCATE, false) })
+	t.Run("allocate in a container", func(t *testing.T) { testStalledResize(t, "allocate", unix.SYS_FALLOCATE, true) })
+}
+
+func testStalledResize(t *testing.T, order string, call int, inContainer bool) {
+	t.Parallel()
+	const artist = 1001
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 3})
+	log, elsewhere, paused := cluster.MountPath(0)+"/log", cluster.MountPath(2)+"/log", local.Node{Kind: local.Mount, Index: 1}
+	if inContainer {
+		log = mountInPidNamespace(t, cluster) + "/log"
+	}
+	waiting := startWriter(t, log)
+	waiting.do("sync", fine)
+	check(t, os.Chmod(log, 0o644))
+	held := open(t, log, unix.O_PATH)
+	holder := startWriter(t, cluster.MountPath(1)+"/log")
+	holder.do("#", fine)
+	holder.do("sync", fine)
+	holder.do("held", fine)
+	check(t, cluster.Pause(paused))
+	defer cluster.Resume(paused)
+	fmt.Fprintln(waiting.orders, order)
+	awaitCall(t, waiting.process.Pid, call)
+
+	wantOutput := func(want, program string, args ...string) {
+		t.Helper()
+		within(t, 15*time.Second, program, func() error { // Well before the paused mount is fenced.
+			cmd := exec.Command(program, append(args, log)...)
+			cmd.Env = []string{"LC_ALL=C"}
+			cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: artist, Gid: artist}}
+			if got, _ := cmd.CombinedOutput(); !strings.Contains(string(got), want) {
+				return fmt.Errorf("%s gives %q, want %q", program, got, want)
+			}
+			return nil
+		})
+	}
+	wantOutput("#", "cat")
+	check(t, os.Chmod(elsewhere, 0o640))
+	wantOutput("-rw-r-----", "stat", "-c%A")
+	wantOutput("Permission denied", "cat")
+	check(t, os.Chown(elsewhere, -1, artist))
+	wantOutput("#", "cat")
+	if !inContainer { // That mount cannot tell an fstat from a call that is judged.
+		within(t, 15*time.Second, "fstat", func() error { return unix.Fstat(int(held.Fd()), new(unix.Stat_t)) })
+	}
+}

@@ -1,0 +1,16 @@
+# After a chmod, some calls wait behind a stalled truncation
+
+**State** Open.
+
+**Found by** The fixer of [the same for readers](bug-desk-read-waits-for-a-paused-writer-after-a-chmod.md) (a model).
+
+**Seen** A truncation or a `fallocate` waits for an unreachable mount, and a third changes the file's mode or owner. An open with `O_RDWR` then waits as long, though it may only read. ced2b657 answers at once.
+By reading, so do calls that reach the usual node and are not known to be a `stat`: those by a descriptor or `/proc`, an open that the `chmod` overtakes, and one with `O_PATH` after a `chown`.
+On a mount that cannot see its callers, that covers `fstat`, and every call on the file within 10 s of an open for writing.
+
+**Cause** The kernel takes no new permissions for the node meanwhile, and would judge by the old ones.
+
+**Considered** Another node cannot serve a writer, whose pages must be the usual node's, nor a descriptor. A time limit lets in a user whom the new mode shuts out.
+Letting those go on whose rights have not changed has not been tried. It needs their groups, and every mode and ACL that the kernel may hold.
+
+**Test** The marked reproducer of this name.
