@@ -13,6 +13,9 @@ if the usual one takes no permissions for 2 s. A `stat` does not wait, since it 
 
 **Rejected** A bare time limit, after which the kernel would judge by the old mode.
 
+**A failed run** The first fix left hidden callers the usual node for 10 s after any open had been sent back, so a `stat` in a container still waited.
+Now none of them gets it meanwhile, and a hidden writer waits before it is sent back.
+
 **Test** `TestAReaderGetsNewPermissionsBesideAStalledTruncation`.
 
 **Cost** Each such open takes 2 s, and a mapping by it sees this mount's stores only as it sees another's.

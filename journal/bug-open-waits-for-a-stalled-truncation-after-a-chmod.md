@@ -4,9 +4,9 @@
 
 **Found by** The fixer of [the same for readers](bug-desk-read-waits-for-a-paused-writer-after-a-chmod.md) (a model).
 
-**Seen** A truncation or a `fallocate` waits for an unreachable mount, and a third changes the file's mode or owner. An open with `O_RDWR` then waits as long, though it may only read. ced2b657 answers at once.
+**Seen** A truncation or a `fallocate` waits for an unreachable mount, and a third changes the file's mode or owner. An open with `O_RDWR` then waits as long, though it may only read. It waits in ced2b657 too.
 By reading, so do calls that reach the usual node and are not known to be a `stat`: those by a descriptor or `/proc`, an open that the `chmod` overtakes, and one with `O_PATH` after a `chown`.
-On a mount that cannot see its callers, that covers `fstat`, and every call on the file within 10 s of an open for writing.
+On a mount that cannot see its callers, that covers `fstat` too. There an open for writing gets ESTALE if the change falls between its two walks.
 
 **Cause** The kernel takes no new permissions for the node meanwhile, and would judge by the old ones.
 

@@ -95,7 +95,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
 	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
 	switch {
-	case waits && !isSecond && !r.keepsUsualNode(attr):
+	case waits && !isSecond && !r.keepsUsualNode(attr), waits && r.caller.Pid == 0 && r.needsHandOver(attr):
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	case waits && !isSecond, isSecond && !r.mayBeRenamesTarget(at, attr.Node):
@@ -147,8 +147,8 @@ func isEndpoint(attr client.Attr) bool {
 
 // keepsUsualNode spares an open its second walk, and is the only chance for one with O_PATH. A reader may have to do with a twin.
 func (r *request) keepsUsualNode(attr client.Attr) bool {
-	call, usual := r.systemCall(), r.table.Usual(attr.Node)
-	return call.OpensPath() || call.Opens() && !usual.mayHaveLockedPages() && !usual.mayLackPermissions(kernelAttr(r.enforceable(attr)))
+	call := r.systemCall()
+	return call.OpensPath() || call.Opens() && !r.table.Usual(attr.Node).mayHaveLockedPages() && !r.needsHandOver(attr)
 }
 
 // enterFile gives the kernel a live file's usual node. A write that waits may have a page locked, for which only the open should wait.

@@ -39,6 +39,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	if !r.node.ID.ReadOnly() {
 		r.ignoresLocks = in.Flags&openFlags == syscall.O_RDONLY
 		r.attribute(0)
+		if in.Flags&openFlags != syscall.O_RDONLY && r.precedeHiddenWriter() != nil {
+			return r.status(syscall.EINTR)
+		}
 		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
 			return fuse.Status(syscall.ESTALE)
 		} else if r.isSentBack(in.Flags) {

@@ -105,6 +105,11 @@ func (n *node) mayLackPermissions(attr fuse.Attr) (may bool) {
 	return may
 }
 
+// needsHandOver is mayLackPermissions for a file's usual node.
+func (f *fileSystem) needsHandOver(attr client.Attr) bool {
+	return f.table.Usual(attr.Node).mayLackPermissions(kernelAttr(f.enforceable(attr)))
+}
+
 // mayNameOwner reports whether a user is the latest owner, or may be until a hand-over has ended.
 func (h *heldPermissions) mayNameOwner(uid uint32) (may bool) {
 	h.locked(func() { may = h.latest.owner.Uid == uid || h.unasked && h.underWay != nil })

@@ -72,6 +72,21 @@ func (r *request) takesNoPermissions(usual *node) bool {
 	return (&request{fileSystem: r.fileSystem, ctx: ctx}).settlePermissions(usual) != nil
 }
 
+// precedeHiddenWriter waits until a writer's second walk can be given the usual node. Hidden callers cannot be
+// told apart, so none of them gets that while it may be unable to take new permissions.
+func (r *request) precedeHiddenWriter() error {
+	n := r.node
+	for r.caller.Pid == 0 && n.standIn != nil && !r.origin.HasFailed() && r.client.AwaitsOtherWriter(r.ctx, n.ID) {
+		usual := r.table.Usual(n.ID)
+		if !r.takesNoPermissions(usual) && !usual.mayLackPermissions(r.table.LastAttr(n)) {
+			break
+		} else if err := wire.Sleep(r.ctx, briefPatience); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // mayHaveLockedPages reports whether a cached write or a fill is waiting. It may be called on nil.
 func (n *node) mayHaveLockedPages() bool {
 	return n != nil && n.pages != nil && (!n.runs.cachedPiece().IsEmpty() || n.pages.HasStalledFill())

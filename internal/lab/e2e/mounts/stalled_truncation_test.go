@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -42,7 +43,8 @@ func testStalledResize(t *testing.T, order string, call int, inContainer bool) {
 	holder.do("sync", fine)
 	holder.do("held", fine)
 	check(t, cluster.Pause(paused))
-	defer cluster.Resume(paused)
+	resume := sync.OnceValue(func() error { return cluster.Resume(paused) })
+	defer resume()
 	fmt.Fprintln(waiting.orders, order)
 	awaitCall(t, waiting.process.Pid, call)
 
@@ -62,9 +64,13 @@ func testStalledResize(t *testing.T, order string, call int, inContainer bool) {
 	check(t, os.Chmod(elsewhere, 0o640))
 	wantOutput("-rw-r-----", "stat", "-c%A")
 	wantOutput("Permission denied", "cat")
+	appender := exec.Command("sh", "-c", `echo x >>"$0"`, log)
+	check(t, appender.Start())
 	check(t, os.Chown(elsewhere, -1, artist))
 	wantOutput("#", "cat")
 	if !inContainer { // That mount cannot tell an fstat from a call that is judged.
 		within(t, 15*time.Second, "fstat", func() error { return unix.Fstat(int(held.Fd()), new(unix.Stat_t)) })
 	}
+	check(t, resume())
+	within(t, time.Minute, "an append", appender.Wait)
 }
