@@ -25,6 +25,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	at := place{Dir: r.node, Name: name}
 	f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
+	f.table.NoteAsked(at, in.Pid)
 	if status, answered := r.lookupForTask(at, out); answered {
 		return status
 	}
@@ -94,7 +95,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
 	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
 	switch {
-	case waits && !isSecond && !r.keepsUsualNode(attr.Node):
+	case waits && !isSecond && !r.keepsUsualNode(attr), waits && r.caller.Pid == 0 && r.needsHandOver(attr):
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	case waits && !isSecond, isSecond && !r.mayBeRenamesTarget(at, attr.Node):
@@ -145,9 +146,9 @@ func isEndpoint(attr client.Attr) bool {
 }
 
 // keepsUsualNode spares an open its second walk, and is the only chance for one with O_PATH. A reader may have to do with a twin.
-func (r *request) keepsUsualNode(file client.Node) bool {
+func (r *request) keepsUsualNode(attr client.Attr) bool {
 	call := r.systemCall()
-	return call.OpensPath() || call.Opens() && !r.table.Usual(file).mayHaveLockedPages()
+	return call.OpensPath() || call.Opens() && !r.table.Usual(attr.Node).mayHaveLockedPages() && !r.needsHandOver(attr)
 }
 
 // enterFile gives the kernel a live file's usual node. A write that waits may have a page locked, for which only the open should wait.
