@@ -892,3 +892,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A credential cannot be renewed once a subtree has been removed and rolled back](bug-ops-no-renewal-after-a-subtree-is-restored.md) | Open |
 | [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md) | Open |
 | [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Open |
+| [A task wrote frames in a replaced pinned shot, and exited with 0](bug-fix5-frames-in-a-replaced-pinned-shot-exit-0.md) | Fixed |

@@ -157,7 +157,11 @@ func (r *request) checkChangedPlaces(token uint64) error {
 		return nil
 	})
 	for _, v := range changed {
-		if status := r.checkWay(v, v.way); !status.Ok() && !v.task.Failed() {
+		way := slices.Clone(v.way)
+		for i := range way {
+			way[i].IsPinned = false // It is too late to bar the changes.
+		}
+		if status := r.checkWay(v, way); !status.Ok() && !v.task.Failed() {
 			return syscall.Errno(status)
 		}
 	}

@@ -160,3 +160,14 @@ func testReaderBeside(t *testing.T, d dirs, change string) {
 	labtest.Shell(t, d.b, "mv out v1")
 	reader.finish(0, "")
 }
+
+func TestATaskFailsThatWritesByItsWorkingDirectoryInAReplacedPinnedShot(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	playAll(t, scenario{"replaced", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, `other=`+d.b+` shot=$PWD/shot
+			mkdir -p shot/render/beauty; cd shot/render/beauty
+			said=$(`+labtest.Binary(t)+` pin $shot --live $shot/render -- sh -c "mv $other/shot $other/old && touch 1; true" 2>&1) && exit 1
+			[[ $said == *"was moved"* ]]`)
+	}})
+}
