@@ -856,7 +856,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Partly fixed |
 | [A task that read in its renamed live directory unmounted what others had there](bug-connector-displaced-task-unmounts-for-everybody.md) | Fixed |
 | [On a container's mount, a bystander made reads fail in a removed directory](bug-connector-bystander-fails-reads-in-a-removed-directory.md) | Partly fixed |
-| [After its live directory was moved away and back, a task could not pin again](bug-connector-task-loses-its-path-after-an-undone-move.md) | Fixed |
+| [After its live directory was moved away and back, a task could not pin again](bug-connector-task-loses-its-path-after-an-undone-move.md) | Partly fixed |
 | [A task that wrote its open frame in a replaced live directory exited with 0](bug-connector-frame-in-a-replaced-live-directory-exits-0.md) | Fixed |
 | [`getxattr` gives the former ACL of a mount's top or a `--live` directory](bug-connector-mount-point-keeps-an-old-acl.md) | Open |
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |

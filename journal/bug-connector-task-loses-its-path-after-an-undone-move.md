@@ -1,6 +1,6 @@
 # After its live directory was moved away and back, a task could not pin again
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Found by** An independent tester of the connectors (a model).
 
@@ -14,4 +14,4 @@ The task's paths end at the bind, so its next use sends a guide to look the name
 **Cost** A nested task that is already running is still killed by that outsider's lookup, since the kernel takes its binds away at once. It fails, and can be run again.
 Root's nested task on the same directory survived, since it takes the outer bind away first. A user's cannot, and so has the real directory as its mount point. A `remount` forgets the former nodes.
 
-**Test** `TestADirectoryThatComesBackHasItsLocksAndItsPath`.
+**Test** `TestADirectoryThatComesBackHasItsLocksAndItsPath`. The reproducer of this name has the nested task, and is marked.
