@@ -73,7 +73,8 @@ func (u *update) noteMove(dir *pb.Inode, edit *pb.Part_LinkEdit) {
 	addForerunners(dir, dir.MovedAt, edit.TakesAlong...)
 	dir.MovedAt = uint64(u.Now)
 	for _, f := range dir.Forerunners {
-		if edit.GetsFinalName && f.Vacated && f.Until == 0 {
+		leavesStage := edit.GetsFinalName || len(f.Way) > 0 && edit.From != edit.To
+		if leavesStage && f.Vacated && f.Until == 0 {
 			f.Until = dir.MovedAt
 		}
 	}

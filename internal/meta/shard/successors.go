@@ -12,7 +12,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
-	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -93,7 +92,7 @@ func (v *remoteView) leftBy(edit *pb.Part_EntryEdit, plan *namespace.Plan, time 
 	}
 	vacancy.MovedOut = vacancy.MovedOut || linkOf(plan, edit.Was).To != 0
 	if vacancy.Time = time; linkOf(plan, edit.Was).To != 0 && realm.Ino(edit.Was).IsDir() { // It is put aside with all its files, and with its past.
-		vacancy.Removals, vacancy.Size, vacancy.Forerunners = vacancy.OwnRemovals+1, vacancy.SizeAside, nil
+		vacancy.Removals, vacancy.Size, vacancy.Forerunners = vacancy.OwnRemovals+1, math.MaxUint64, nil
 	}
 	return vacancy, nil
 }
@@ -120,56 +119,26 @@ func (l *leader) vacancy(ctx context.Context, request *pb.VacancyRequest) (*pb.V
 	return vacancy, nil
 }
 
-// vacancyOfDir counts a directory's removal only if that may have held a frame, and gives it the size of the largest.
+// vacancyOfDir counts a directory's removal only if that has held a file, and gives it the size of the largest.
 func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
 	vacancy := &pb.Vacancy{Ino: dir.Ino, Removals: dir.Removals, OwnRemovals: dir.Removals}
-	seen, prefix := 0, m.keys.vacancies.Uint(dir.Ino)
-	for key, value := range kv.Under(state, prefix) {
-		if inner := kv.Decode[pb.Vacancy](value); inner.Removals > 0 && mayHoldFrame(inner.Ino, key[len(prefix):]) {
+	seen := 0
+	for _, value := range kv.Under(state, m.keys.vacancies.Uint(dir.Ino)) {
+		if inner := kv.Decode[pb.Vacancy](value); inner.Removals > 0 {
 			vacancy.Removals, vacancy.Size = dir.Removals+1, max(vacancy.Size, inner.Size)
 			vacancy.PreviousMtime = max(vacancy.PreviousMtime, inner.PreviousMtime)
 		}
 		if seen++; seen == maxVacanciesSeen {
-			vacancy.Removals, vacancy.Size = dir.Removals+1, math.MaxUint64
+			vacancy.Size = math.MaxUint64
 			break
 		}
 	}
 	if vacancy.Removals == dir.Removals {
 		vacancy.Size = dir.ReplacedSize
 	}
-	if vacancy.SizeAside = math.MaxUint64; vacancy.Removals == 0 && seen < maxVacanciesSeen {
-		vacancy.SizeAside = m.largestFirstSave(m.records.Read(state), realm.Ino(dir.Ino))
-	}
 	vacancy.MovedOut = m.wasVacated(state, dir)
 	vacancy.Forerunners = forerunnersLeftBy(m.records.Read(state), dir, vacancy.MovedOut)
 	return vacancy
-}
-
-func mayHoldFrame(ino uint64, name []byte) bool {
-	return realm.Ino(ino).IsDir() || !realm.EndsAsAside(name)
-}
-
-// largestFirstSave returns the size of a directory's largest frame. That counts as endless if it has none left,
-// if the shard cannot see them all, or if one has replaced another.
-func (m *Machine) largestFirstSave(r records.Reader, dir realm.Ino) (size uint64) {
-	seen, found := 0, false
-	for entry := range r.Entries(dir, nil, realm.Live) {
-		ino := realm.Ino(entry.Ino)
-		if seen++; seen == maxVacanciesSeen || ino.IsDir() || ino.Shard() != m.id {
-			return math.MaxUint64
-		} else if !mayHoldFrame(entry.Ino, entry.Name) {
-			continue
-		}
-		left := vacancyOf(r.Inode(ino, realm.Live))
-		if left.GetRemovals() > 1 {
-			return math.MaxUint64
-		}
-		size, found = max(size, left.GetSize()), true
-	}
-	if !found {
-		return math.MaxUint64
-	}
-	return size
 }
 
 // follow gives an inode what another shard has remembered of its new name. The vacancy may be nil or empty.

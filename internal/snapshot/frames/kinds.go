@@ -4,8 +4,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // kind is what a file is, to judge by its extension.
@@ -24,7 +22,11 @@ var kinds = func() map[string]kind {
 		picture: "exr sxr mxr png jpg jpeg dpx cin tif tiff tga hdr iff sgi rla pic bmp jp2 j2c",
 		cache: "vdb nvdb bgeo geo bgeosc bgeogz bclip sim f3d abc usd usda usdc usdz obj fbx ply stl prt bif bob mc mcx pdc bphys bobj uni " +
 			"fur xpd ass rib ifd vrscene vrmesh rs",
-		aside: realm.AsideExtensions,
+		aside: "log out err stdout stderr txt md json jsonl xml yaml yml toml csv ini cfg html pdf " + // Logs and notes.
+			"md5 sha1 sha256 mhl xmp stats done ok lock pid asstoc sh py mel " + // What jobs leave beside frames.
+			"mov mp4 m4v mxf mkv avi webm wav aif aiff mp3 flac edl otio rv " + // Movies, sound and cuts.
+			"nk autosave ma mb hip hipnc hiplc blend blend1 blend2 c4d max aep katana uasset umap " + // Scenes.
+			"tx tex ptx rstexbin mtlx cube cdl ocio zip tar tgz", // Textures, colour and archives.
 	} {
 		for extension := range strings.FieldsSeq(extensions) {
 			all[extension] = k

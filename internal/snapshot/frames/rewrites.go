@@ -25,8 +25,7 @@ func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
 }
 
 // mixtureByDirs is mixtureByCounts for the removals of the directories in which only some of the frames lie.
-func (s *survey) mixtureByDirs(t take, bases, earlier []take) (Ranges, error) {
-	files := t
+func (s *survey) mixtureByDirs(t take, earlier []take) (Ranges, error) {
 	if t = s.countingDirs(t); !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 }) {
 		return Ranges{}, nil
 	}
@@ -34,29 +33,10 @@ func (s *survey) mixtureByDirs(t take, bases, earlier []take) (Ranges, error) {
 	for i, then := range earlier {
 		counted[i] = s.countingDirs(then)
 	}
-	if slices.ContainsFunc(bases, func(base take) bool { return !base.doubtful && replacedOnce(base, s.countingDirs(base), files, t) }) {
-		return Ranges{}, nil
-	}
 	if rewritten, err := s.mixtureByCounts(t, counted); len(rewritten) > 0 || err != nil {
 		return rewritten, err
 	}
 	return s.mixtureByRounds(t, counted)
-}
-
-// replacedOnce reports whether each frame is the very next after that of an earlier take, whether it was overwritten or
-// went with its directory. Each take comes with its countingDirs.
-func replacedOnce(then, dirsThen, now, dirsNow take) bool {
-	return !slices.ContainsFunc(now.frames, func(m *member) bool {
-		was := then.frame(m.number)
-		if was == nil || !was.seemsFinished() || m.WrittenAt() <= was.WrittenAt() {
-			return true
-		}
-		before, after := dirsThen.frame(m.number).Removals, dirsNow.frame(m.number).Removals
-		if after == before {
-			return m.predecessors() != was.predecessors()+1
-		}
-		return after.Count != before.Count+1 || after.Previous != was.WrittenAt() || m.predecessors() > 0
-	})
 }
 
 // countingDirs returns the take with the history of each frame's own directories in place of the frame's.

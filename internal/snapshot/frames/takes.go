@@ -144,8 +144,7 @@ func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges
 	if known || !complete {
 		return Ranges{}, nil
 	}
-	byDirs := func(t take, earlier []take) (Ranges, error) { return s.mixtureByDirs(t, bases, earlier) }
-	for _, mixture := range []func(take, []take) (Ranges, error){s.mixtureByCounts, s.mixtureByRounds, s.mixtureByPatches, byDirs} {
+	for _, mixture := range []func(take, []take) (Ranges, error){s.mixtureByCounts, s.mixtureByRounds, s.mixtureByPatches, s.mixtureByDirs} {
 		if rewritten, err := mixture(t, earlier); len(rewritten) > 0 || err != nil {
 			return rewritten, err
 		}

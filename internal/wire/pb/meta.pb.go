@@ -3615,7 +3615,6 @@ type Vacancy struct {
 	Time          int64         `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
 	Forerunners   []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"`                     // For the next directory.
 	OwnRemovals   uint32        `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
-	SizeAside     uint64        `protobuf:"varint,768,opt,name=size_aside,json=sizeAside,proto3" json:"size_aside,omitempty"`       // Stands for `size` if that directory is put aside.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3723,13 +3722,6 @@ func (x *Vacancy) GetForerunners() []*Forerunner {
 func (x *Vacancy) GetOwnRemovals() uint32 {
 	if x != nil {
 		return x.OwnRemovals
-	}
-	return 0
-}
-
-func (x *Vacancy) GetSizeAside() uint64 {
-	if x != nil {
-		return x.SizeAside
 	}
 	return 0
 }
@@ -6966,7 +6958,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\xfd\x02\n" +
+	"\a_intact\"\xdd\x02\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -6978,9 +6970,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tmoved_out\x18\xff\x05 \x01(\bR\bmovedOut\x12\x13\n" +
 	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x126\n" +
 	"\vforerunners\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\vforerunners\x12\"\n" +
-	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovals\x12\x1e\n" +
-	"\n" +
-	"size_aside\x18\x80\x06 \x01(\x04R\tsizeAsideJ\x06\b\xfb\x05\x10\xfc\x05\"_\n" +
+	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovalsJ\x06\b\xfb\x05\x10\xfc\x05\"_\n" +
 	"\x0eVacancyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +

@@ -46,30 +46,6 @@ anew 1
 for frame in each/*/left/beauty.png; do printf '\x89PNG' 1<>"$frame"; done
 judged each mixed
 
-# The last task crashes, and its directory is put aside with a cut frame, or removed with only a log.
-rmdir each/.snap/first
-over() { for n; do mkdir -p "each/000$n" && cp "$T/frame.png" "each/000$n/beauty.png"; done; }
-crash() { mkdir -p each/0002 && head -c "$1" "$T/frame.png" >each/0002/beauty.png && seq 100 >each/0002/render.log; }
-aside() { mv each/0002 0002.old && rm -r 0002.old; }
-ends() { judged each "$1"; [[ ! -e each/.snap/first ]] || rmdir each/.snap/first; rm -r each; }
-rm -r each
-over 1; crash 20; aside; over 2; ends safe
-over 1 2; crash 20; aside; over 2; ends mixed
-over 1 2; crash 0; aside; over 2; ends mixed
-over 1 2; aside; crash 20; aside; over 2; ends mixed
-over 1 2; mv each/0002/beauty.png kept.png; aside; over 2; ends mixed; rm kept.png
-log() { mkdir each/0002 && seq 100 >each/0002/render.log && rm -r each/0002; }
-over 1; log; over 2; ends safe
-over 1 2; rm -r each/0002; log; over 2; ends mixed
-# So it does in a second take, once it has truncated its frame. After that take, the same is half a third.
-first() { over 1 2; realmfs snapshot create each first --when-complete --timeout 1m; }
-first; over 1; crash 0; rm -r each/0002; over 2; ends safe
-first; over 2 1; crash 0; rm -r each/0002; over 2; ends mixed
-first; over 2 1; rm -r each/0002; over 2; ends mixed
-over 1 2; rm -r each/0002; over 2
-realmfs snapshot create each first --when-complete --mixed --timeout 1m
-over 1; rm -r each/0002; over 2; ends mixed
-
 # Frames that come from directories of other shards, and replace the old ones or follow their removal.
 mkdir scratch{1..12}
 deliver() { cp "$T/frame.png" "$1/part" && mv "$1/part" "$2"; }
@@ -180,3 +156,11 @@ approve stage staged --ignore 'early.*'
 mv stage sh030
 fails 'has been emptied' realmfs snapshot frames sh030 staged
 judged sh030 safe
+
+# A directory keeps its name as it leaves a staging directory.
+render job/render/{beauty,depth}
+mkdir .snap/four
+mkdir sh040 sh050 && mv job/render sh040 && rmdir job
+render job/render/beauty
+mv job/render sh050
+judged sh050 safe
