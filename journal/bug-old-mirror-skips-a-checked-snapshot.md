@@ -10,4 +10,4 @@
 
 **Fix** None was tried. It lists snapshots as everybody does, so to hold it back would hide each new snapshot from all during a check. The upgrade asks for new mirrors before level 3.
 
-**Test** old_mirror_test.go in internal/lab/e2e/reproducers, which is marked. It is skipped unless `OLD_RELEASE` names the last release's program, so CI does not run it.
+**Test** old_mirror_test.go in internal/lab/e2e/reproducers, which is marked. It builds the last release from the repository's history.

@@ -15,22 +15,22 @@ import (
 )
 
 func TestAMirrorOfTheLastReleaseWaitsForASnapshotThatIsBeingChecked(t *testing.T) {
-	old := os.Getenv("OLD_RELEASE")
-	if old == "" || os.Geteuid() != 0 {
-		t.Skip("it needs root, and the last release's program in OLD_RELEASE")
-	}
-	known.Bug(t, "old-mirror-skips-a-checked-snapshot", func(t *testing.T) {
+	t.Parallel()
+	// A checkout may lack the history from which this builds the last release.
+	known.RacyBug(t, "old-mirror-skips-a-checked-snapshot", func(t *testing.T) {
 		check := func(err error) {
 			if err != nil {
 				t.Skip(err)
 			}
 		}
+		source := t.TempDir()
+		check(exec.Command("sh", "-c", `git -C ../../../.. archive ced2b657 | tar -xC "$0" && go build -C "$0" -trimpath ./cmd/realmfs`, source).Run())
 		top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0)
 		labtest.Shell(t, top, "mkdir shot; echo 1 >shot/file")
 		draft, err := control.OpenDraft(top+"/shot", "checked", 0)
 		check(err)
 		defer draft.Close()
-		mirror := exec.CommandContext(t.Context(), old, "mirror", top+"/shot", top+"/copy", "--every", "100ms")
+		mirror := exec.CommandContext(t.Context(), source+"/realmfs", "mirror", top+"/shot", top+"/copy", "--every", "100ms")
 		check(mirror.Start())
 		t.Cleanup(func() { _ = mirror.Wait() })
 		// A mirror that waits for the draft uses up these tries.
