@@ -42,7 +42,7 @@ If that mode alone would give anybody more, the `chmod` fails with EPERM and lea
 
 **Its tester** (a model) tried 24 commands in 5 layouts, and found that this failed `copy2` for the commonest ACLs, which only let a colleague write. So a mode passes if it adds only the group's right to write.
 
-**What is left** No ACL is copied, and the copy's group can gain that right. The mode still lets barred users in if the mount cannot see the thread or is replaced between the steps, if either file is on another file system, or if the program sets the mode first.
+**What is left** No ACL is copied, and the copy's group can gain that right, also a member whom the ACL let only read. The mode still lets barred users in if the mount cannot see the thread or is replaced between the steps, if either file is on another file system, or if the program sets the mode first.
 So it does if the kernel has kept the source's ACL, as in a pinned directory, and the program lists no attributes. `cp -p` is such a one, but exits with 1.
 
 **Test** `TestAUsersTaskThatCannotCopyAnACLLetsNoBarredUserIn`. `TestReproducers/client-pinned-task-cannot-copy-acls` is expected to fail.

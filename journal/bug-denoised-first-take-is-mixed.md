@@ -10,7 +10,7 @@
 
 **Fix** None. No call tells the two apart, and we chose the error that a flag settles.
 
-**Proof that no record tells them apart** It has had no second reader yet. Each save is an open with `O_TRUNC`, a write of a whole picture, and a close.
+**Proof that no record tells them apart** Each save is an open with `O_TRUNC`, a write of a whole picture, and a close.
 
 | Saves | The finished shot | The spoilt shot |
 |---|---|---|
@@ -22,5 +22,8 @@
 Either column can come from the same machines and users at the same times, with a new process for each save, since a denoiser is often a program of its own. Any picture may be a raw frame or a final one.
 So the calls can be the same in every argument, and so is whatever a mount or a shard could record of them. A check gives both one verdict. The spoilt shot was complete and has been rewritten in part, so that verdict must be "mixed".
 The last release called both safe.
+
+A second reader (a model) agreed, for saves that each end with a close. A task that truncates and saves again within one open is refused too, though a record could tell that apart. So the bug stays open.
+By the same argument, the saves 1 1 2 2 3 3 4 4 could be a spoilt shot, and the check calls them safe.
 
 **Test** internal/lab/e2e/reproducers/testdata/denoised-first-take-is-mixed/run, which is marked.

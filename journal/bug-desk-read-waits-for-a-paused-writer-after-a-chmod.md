@@ -19,3 +19,5 @@ Now none of them gets it meanwhile, and a hidden writer waits before it is sent 
 **Test** `TestAReaderGetsNewPermissionsBesideAStalledTruncation`.
 
 **Cost** Each such open takes 2 s, and a mapping by it sees this mount's stores only as it sees another's.
+
+**Its tester** (a model) made 156 probes, in which no old mode let anybody in, and found [a false ESTALE](bug-fix8-open-goes-stale-after-a-chmod-in-a-container.md).

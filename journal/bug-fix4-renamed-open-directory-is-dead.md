@@ -18,3 +18,5 @@ and all that have left it, unless the calling thread has looked the name up sinc
 The tester's script, which needs a race, is in `internal/lab/e2e/reproducers/testdata/fixed`. It failed at try 3 before, and passed 413 tries after.
 
 **Cost** Each lookup takes the table's lock once more. A descriptor from before the race still has the dead node, as in ced2b657: nothing takes the kernel's mark away.
+
+**Its tester** (a model) tried 100 moves and reuses of a name, but not the race itself, and found nothing new.

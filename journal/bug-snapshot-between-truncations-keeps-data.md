@@ -13,3 +13,5 @@
 **Test** `TestASnapshotBetweenTwoQuickTruncationsHoldsOnlyWhatItShows` in `internal/meta/shard`, which fails without the fix.
 
 **Cost** After 64 large truncations of one file within one sweep, each followed by a snapshot, the next waits for that sweep.
+
+**Its tester** (a model) made 560 truncations and punches beside 325 snapshots, without faults, and found nothing.

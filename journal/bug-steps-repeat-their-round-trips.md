@@ -38,3 +38,5 @@ Reads of procfs take about 7% of the time, at 20 µs each.
 **Not chosen** Giving hidden callers the attributes of `.snap` by the term would halve their round trips. After a pause with stopped clocks, they could then be judged by an old mode.
 
 **Cost** A silent meta costs two brief waits for each rest of the short cut, where it cost one.
+
+**Its tester** (a model) checked about 600,000 reads against 22,000 changes on four kinds of mount, with pauses, fences, remounts and mixed releases, and found nothing.

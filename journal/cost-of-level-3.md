@@ -74,5 +74,20 @@ And at 35f03d32, where [no open goes by a lease](bug-fix2-rm-follows-an-old-name
 
 So leases now gain such a task almost nothing: it makes 3,015 calls to servers, for 11. Having the shard check the names that a change relied on might win that back, and has not been built.
 
+And last at 50c08567. The host kept the cores waiting in the third pair of runs.
+
+| | Mode | ced2b657 | 50c08567 | Ratio of medians |
+|---|---|--:|--:|--:|
+| The main job's p99 | Leases | 35, 39, 52 | 65, 52, 94 | 1.68 |
+| | Default | 53, 50, 57 | 65, 62, 79 | 1.23 |
+| Its longest save | Leases | 44, 56, 104 | 89, 69, 123 | 1.58 |
+| | Default | 62, 77, 80 | 86, 93, 124 | 1.22 |
+| A first task | Leases | 566, 472, 692 | 1,549, 1,420, 1,657 | 2.74 |
+| | Default | 1,264, 1,199, 1,816 | 1,482, 1,433, 1,752 | 1.17 |
+| | Pinned | 156, 134, 188 | 166, 162, 175 | 1.06 |
+| A third task | Leases | 541, 390, 433 | 1,452, 1,468, 1,425 | 3.35 |
+| | Default | 1,194, 1,112, 1,599 | 1,363, 1,279, 1,715 | 1.14 |
+| | Pinned | 37, 36, 43 | 63, 42, 49 | 1.32 |
+
 The other large costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
 The fixes were not timed one by one. Each bug's file has its other costs.

@@ -1321,4 +1321,7 @@ Five patches in `internal/lab/faults/testdata` no longer applied, and were rewri
 | pin-hides-lost-writes | N3 |
 | purge-overlooks-a-hold | errors |
 
+A second reader (a model) found that all nine changed patches plant the same bugs, though `p1-snapshot-takes-effect-late` and `mirror-overwrites-a-change` are broader. It found the changes to the judge, `fence_test.go`, `unseen_test.go` and `drafts_test.go` as strict or stricter.
+Two patches were made again after that, for [changed walks](bug-steps-repeat-their-round-trips.md), and are still caught.
+
 [The stricter judge](#a-stricter-judge) also took `judgeDelayBeside` out of `areas.go`, and `mayWait` out of `judge_roamers.go`. `judge_late_writers.go` and `judge_mappings.go` now name the holder to `judgeDelay`.
