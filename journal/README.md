@@ -898,3 +898,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A shot that is moved out of a remade directory is unchecked for all who cannot see that one](bug-fix6-published-shot-is-unchecked-for-others.md) | Open |
 | [On a container's mount, an open for writing can give ESTALE after a `chmod`](bug-fix8-open-goes-stale-after-a-chmod-in-a-container.md) | Open |
 | [After the restore of a drain, `metas remove` and `metas drain` wait in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Open |
+| [After a chown, an append beside a stalled truncation held up its whole directory](bug-appender-locks-the-directory-after-a-chown.md) | Fixed |

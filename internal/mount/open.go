@@ -39,7 +39,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	if !r.node.ID.ReadOnly() {
 		r.ignoresLocks = in.Flags&openFlags == syscall.O_RDONLY
 		r.attribute(0)
-		if in.Flags&openFlags != syscall.O_RDONLY && r.precedeHiddenWriter() != nil {
+		if in.Flags&openFlags != syscall.O_RDONLY && r.precedeWriter() != nil {
 			return r.status(syscall.EINTR)
 		}
 		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {

@@ -72,13 +72,13 @@ func (r *request) takesNoPermissions(usual *node) bool {
 	return (&request{fileSystem: r.fileSystem, ctx: ctx}).settlePermissions(usual) != nil
 }
 
-// precedeHiddenWriter waits until a writer's second walk can be given the usual node. Hidden callers cannot be
-// told apart, so none of them gets that while it may be unable to take new permissions.
-func (r *request) precedeHiddenWriter() error {
+// precedeWriter waits until the usual node has the permissions that a writer has passed, since its second walk may hold the
+// directory's lock. Hidden callers cannot be told apart, so none of them gets that node while it may be unable to take new ones.
+func (r *request) precedeWriter() error {
 	n := r.node
-	for r.caller.Pid == 0 && n.standIn != nil && !r.origin.HasFailed() && r.client.AwaitsOtherWriter(r.ctx, n.ID) {
+	for n.standIn != nil && !r.origin.HasFailed() && r.client.AwaitsOtherWriter(r.ctx, n.ID) {
 		usual := r.table.Usual(n.ID)
-		if !r.takesNoPermissions(usual) && !usual.mayLackPermissions(r.table.LastAttr(n)) {
+		if !r.takesNoPermissions(usual) && (r.caller.Pid != 0 || !usual.mayLackPermissions(r.table.LastAttr(n))) {
 			break
 		} else if err := wire.Sleep(r.ctx, briefPatience); err != nil {
 			return err
