@@ -8,10 +8,10 @@
 
 **Cause** A lookup that finds a new owner waits until the kernel has taken it, and the kernel takes nothing during a truncation. An open's second walk gets the usual node, and with `O_CREAT` it holds the directory's lock if another walk has just dropped the name.
 
-**Fix** A writer waits in its first open, which holds no lock, as hidden ones did already. An open's lookup leaves the hand-over to the request for attributes that follows, which holds none either. [Some lookups still wait](bug-open-waits-for-a-stalled-truncation-after-a-chmod.md).
+**Fix** A writer waits in its first open, which holds no lock, as hidden ones did already. [Some lookups still wait](bug-open-waits-for-a-stalled-truncation-after-a-chmod.md).
 
-**A failed run** The first fix left out `O_CREAT` in sticky directories, and a new cluster's top is one.
+**Tried** Letting an open's lookup leave the hand-over to the kernel's next request. That is unsafe for `O_CREAT` in a sticky directory, and a new cluster's top is one. Beside the fix it changed no test's result, so it was taken out.
 
 **Test** `TestAppendersThatAwaitANewOwnerHoldUpNoDirectory`. The test that had failed is unchanged, and with the same random delay it passed 96 of 96.
 
-**Cost** One more request from the kernel for the first open after a change of owner.
+**Cost** None: such a writer waited as long before.

@@ -7,7 +7,7 @@
 **Seen** A truncation or a `fallocate` waits for an unreachable mount, and a third changes the file's mode or owner. An open with `O_RDWR` then waits as long, though it may only read. It waits in ced2b657 too.
 By reading, so do calls that reach the usual node and are not known to be a `stat`: those by a descriptor or `/proc`, an open that the `chmod` overtakes, and one with `O_PATH` after a `chown`.
 On a mount that cannot see its callers, that covers `fstat` too. There an open for writing gets ESTALE if the change falls between its two walks.
-After a `chown` some wait in a lookup, and can then hold their directory: `O_PATH`, `creat`, `openat2`, a writer that cannot be traced if the change falls between its walks, and `O_CREAT` in a sticky directory as the truncation begins.
+After a `chown` some wait in a lookup, and can then hold their directory: an open with `O_PATH`, and one whose walk the truncation or the `chown` overtakes.
 
 **Cause** The kernel takes no new permissions for the node meanwhile, and would judge by the old ones.
 

@@ -26,27 +26,9 @@ func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkStat
 	} else {
 		r.refreshAttr(n, attr)
 	}
-	switch {
-	case !n.permissions.needsMoreThanALookup():
-	case r.asksBeforeJudging(at, attr):
-		r.forgetAttr(n)
-	default:
+	if n.permissions.needsMoreThanALookup() {
 		_ = r.settlePermissions(n) // It fails only if the caller is dying or the mount is ending, and then so does the next request.
 	}
-}
-
-// asksBeforeJudging reports whether the hand-over can be left to the kernel's next request. A lookup may hold its directory's lock, and that one holds none.
-// Only O_CREAT in a sticky directory has an open of a regular file judged by the owner before that request. For a second walk
-// the kernel holds the owner that the first has passed, or a later one (precedeWriter).
-func (r *request) asksBeforeJudging(at place, attr client.Attr) bool {
-	if attr.Mode&syscall.S_IFMT != syscall.S_IFREG {
-		return false
-	}
-	flags, isOpen := r.systemCall().OpenFlags()
-	if !isOpen || flags&unix.O_PATH != 0 {
-		return false
-	}
-	return flags&unix.O_CREAT == 0 || r.table.LastAttr(at.Dir).Mode&syscall.S_ISVTX == 0 || r.reopens.has(r.caller.Pid)
 }
 
 func (f *fileSystem) hasOtherOwner(n *node, attr client.Attr) bool {

@@ -121,8 +121,8 @@ func (c SystemCall) ShowsNoAttributes() bool {
 	return c.ChecksEveryStep()
 }
 
-// OpenFlags reports false if the call is no open, or has its flags in memory.
-func (c SystemCall) OpenFlags() (flags uint64, isOpen bool) {
+// openFlags reports false if the call is no open, or has its flags in memory.
+func (c SystemCall) openFlags() (flags uint64, isOpen bool) {
 	const oldOpen = 2
 	if c.Number == oldOpen && runtime.GOARCH == "amd64" {
 		return c.Address, true
@@ -132,7 +132,7 @@ func (c SystemCall) OpenFlags() (flags uint64, isOpen bool) {
 
 // OpensPath reports whether the call is an open with O_PATH.
 func (c SystemCall) OpensPath() bool {
-	flags, isOpen := c.OpenFlags()
+	flags, isOpen := c.openFlags()
 	return isOpen && flags&unix.O_PATH != 0
 }
 
@@ -155,7 +155,7 @@ func (c SystemCall) IsStat() bool {
 
 // Opens reports whether the call is known to be one that keeps what it finds, as a descriptor or a mount.
 func (c SystemCall) Opens() bool {
-	_, isOpen := c.OpenFlags()
+	_, isOpen := c.openFlags()
 	return isOpen || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE || c.Number == unix.SYS_MOUNT
 }
 
@@ -192,7 +192,7 @@ func (c SystemCall) ChangesByPath() bool {
 	case oldMkdir, oldCreat, oldLink, oldSymlink, oldMknod, oldRename, oldRmdir, oldUnlink, oldChmod, oldChown, oldLchown:
 		return runtime.GOARCH == "amd64"
 	}
-	flags, isOpen := c.OpenFlags()
+	flags, isOpen := c.openFlags()
 	return isOpen && flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
 }
 

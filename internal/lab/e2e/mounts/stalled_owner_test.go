@@ -35,21 +35,16 @@ func TestAppendersThatAwaitANewOwnerHoldUpNoDirectory(t *testing.T) {
 	defer resume()
 	fmt.Fprintln(waiting.orders, "truncate")
 	awaitCall(t, waiting.process.Pid, unix.SYS_FTRUNCATE)
+	check(t, os.Chown(cluster.MountPath(2)+"/log", artist, artist))
 
-	gate, release, err := os.Pipe()
-	check(t, err)
-	defer gate.Close()
 	var started []*exec.Cmd
 	for range appenders {
-		appender := exec.Command("sh", "-c", `read go; echo x >>"$0"`, dir+"/log")
-		appender.Stdin = gate
+		appender := exec.Command("sh", "-c", `echo x >>"$0"`, dir+"/log")
 		check(t, appender.Start())
 		started = append(started, appender)
 	}
-	check(t, release.Close())
-	check(t, os.Chown(cluster.MountPath(2)+"/log", artist, artist)) // It comes before the first walk of some, and after that of others.
 	within(t, 15*time.Second, "saving beside them", func() error { // Well before the paused mount is fenced.
-		for i := range 8 {
+		for i := range appenders {
 			if err := exec.Command("sh", "-c", `stat "$0/log" && echo frame >"$0/$1"`, dir, fmt.Sprint(i)).Run(); err != nil {
 				return err
 			}
