@@ -148,6 +148,7 @@ type Client struct {
 	writers     map[*File]bool    // The handles that are open for writing in this session.
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostLocks   lostLocks
+	lateLoss    lateLoss
 	lostSession *session // The latest that was lost, under which a stuck client is listed.
 	losses      uint64   // See Losses.
 	resets      uint64   // How many it has carried out.
@@ -272,6 +273,7 @@ func (c *Client) close(ctx, flushing context.Context) error {
 	if err == nil {
 		err = c.barrierLocked(flushing)
 	}
+	err = c.lateLoss.tellSync(err)
 	s := c.session
 	c.awaitFinishedLocked(flushing, wire.LongPoll) // What has a mark when the session ends is never finished.
 	giveBack := c.giveBack(s)
@@ -313,10 +315,14 @@ func (c *Client) spawn(task func()) bool {
 	return true
 }
 
-// Sync commits everything that is in the log.
+// Sync commits everything that is in the log. It also reports the loss of what an interrupted File.Close had left there.
 func (c *Client) Sync(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.lateLoss.tellSync(c.syncLocked(ctx))
+}
+
+func (c *Client) syncLocked(ctx context.Context) error {
 	if c.closed {
 		return errClosed
 	}

@@ -64,7 +64,10 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 	sequences := []uint64{from, to}
 	if to == 0 {
 		sequences = sequences[:1]
-		if err := c.Sync(ctx); err != nil {
+		c.mu.Lock()
+		err := c.syncLocked(ctx)
+		c.mu.Unlock()
+		if err != nil {
 			return nil, err
 		}
 	}

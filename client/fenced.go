@@ -26,6 +26,19 @@ import (
 //
 // What only tasks have lost holds up nobody else (tasks.go).
 
+// lateLoss is the loss of writes whose File.Close had been interrupted. No handle is left to report it, and a program that
+// saves again may never ask, so it fails just one change. That may be another goroutine's, so it fails the next Sync in any case.
+type lateLoss struct{ failsChange, failsSync bool }
+
+// tellSync takes the outcome of a call that confirms the whole log, and returns what the program gets.
+func (l *lateLoss) tellSync(err error) error {
+	if l.failsSync {
+		*l = lateLoss{}
+		return errLost
+	}
+	return err
+}
+
 // Losses returns a count that rises whenever accepted writes are lost, or a file loses its session while it is open for writing.
 // If it is the same before some writes and after a Sync that follows them, they are all confirmed, whichever errors their program ignored.
 // It leaves out the losses whose Origin is known.

@@ -61,6 +61,7 @@ type File struct {
 	closed          bool
 	closing         bool              // Its locks are ending.
 	released        bool              // It was closed by the kernel, which heeds no error.
+	leftInLog       bool              // Its Close was interrupted. See lateLoss.
 	heard           bool              // A program knows that it has failed for good.
 	process         uint32            // See MappedBy.
 	lastLock        Lock              // The latest that has been granted through it.
@@ -306,6 +307,9 @@ func (f *File) Sync(ctx context.Context) error {
 	if err == nil {
 		err = f.confirmLocked(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 	}
+	if err == nil {
+		err = f.client.lateLoss.tellSync(nil)
+	}
 	return f.reportLocked(cmp.Or(err, f.lostMappedWritesLocked(true)))
 }
 
@@ -363,11 +367,18 @@ func (n *inode) hasMappedChanges() bool {
 	return slices.ContainsFunc(n.changes, func(ch *writelog.Change) bool { return ch.Mapped })
 }
 
-// Close is Flush, and then ends the handle and its locks, whatever the error.
-func (f *File) Close(ctx context.Context) error {
+// Close is Flush, and then ends the handle and its locks, whatever the error. After EINTR its writes are still
+// on their way, and Client.Sync waits for them. If they are lost, the next Sync or Client.Close gives EIO, as does a change before that.
+func (f *File) Close(ctx context.Context) error { return f.close(ctx, true) }
+
+// close is told whether the program may count on the handle's changes.
+func (f *File) close(ctx context.Context, areAccepted bool) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
 	err := f.closeLocked(ctx)
+	if areAccepted && Errno(err) == syscall.EINTR {
+		f.leftInLog, err = true, cmp.Or(f.lost, err)
+	}
 	if err != nil {
 		f.heardLocked()
 	}

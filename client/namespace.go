@@ -300,12 +300,13 @@ func (c *Client) truncate(ctx context.Context, node Node, size uint64) error {
 	if err != nil {
 		return err
 	}
-	return f.closeAfter(ctx, f.Truncate(ctx, size))
+	err = f.Truncate(ctx, size)
+	return cmp.Or(err, f.close(ctx, false)) // Like any interrupted change of attributes, it may or may not take effect.
 }
 
-// closeAfter closes the file, and returns the first error.
+// closeAfter closes the file, and returns the first error, unless that would hide a loss.
 func (f *File) closeAfter(ctx context.Context, err error) error {
-	if closing := f.Close(ctx); err == nil {
+	if closing := f.Close(ctx); err == nil || Errno(err) != syscall.EIO && Errno(closing) == syscall.EIO {
 		return closing
 	}
 	return err

@@ -268,6 +268,9 @@ func (c *Client) admitLocked(ctx context.Context) (*session, error) {
 			return nil, errClosed
 		case originOf(ctx).HasFailed():
 			return nil, errTaskFailed
+		case c.lateLoss.failsChange:
+			c.lateLoss.failsChange = false
+			return nil, errLost
 		case c.stuckLocked():
 			if err := c.refuseIfStuckLocked(ctx); err != nil {
 				return nil, err
@@ -325,8 +328,12 @@ func (c *Client) abandonLocked(s *session) {
 			for _, author := range ch.Authors {
 				f := author.(*File)
 				f.lost = errLost
-				if !c.chargeLocked(f.authors) && (!f.closed || f.released) {
+				switch isReported := c.chargeLocked(f.authors); {
+				case isReported:
+				case !f.closed || f.released:
 					c.holdUpLocked(f).writes = true
+				case f.leftInLog:
+					c.lateLoss = lateLoss{failsChange: true, failsSync: true}
 				}
 			}
 		}

@@ -106,6 +106,59 @@ func TestALossThatFollowsTheReleaseNeedsAReset(t *testing.T) {
 	})
 }
 
+func TestALossThatFollowsAnInterruptedCloseIsReported(t *testing.T) {
+	mkdir := func(w *world) error { return w.a.FS().Mkdir(w.ctx, "done", 0o755) }
+	for name, after := range map[string]func(*world){
+		"by Sync": func(w *world) {
+			w.fails(w.a.Sync(w.ctx), syscall.EIO)
+			w.ok(mkdir(w))
+			w.ok(w.a.Sync(w.ctx))
+		},
+		"by the client's Close": func(w *world) { w.fails(w.a.Close(w.ctx), syscall.EIO) },
+		"by another handle's Sync": func(w *world) {
+			w.fails(w.open(w.a, "frame", os.O_RDONLY).Sync(w.ctx), syscall.EIO)
+		},
+		"by a change, and by Sync too": func(w *world) {
+			w.fails(mkdir(w), syscall.EIO)
+			w.save(w.a, "frame", []byte("again"))
+			w.fails(w.a.Sync(w.ctx), syscall.EIO)
+			w.ok(w.a.Close(w.ctx))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				interruptAClose(w)
+				w.fence(w.a)
+				time.Sleep(3 * time.Second)
+				w.Net.Heal()
+				after(w)
+			})
+		})
+	}
+}
+
+func TestAnInterruptedCloseWhoseWritesArriveFailsNothing(t *testing.T) {
+	run(t, func(w *world) {
+		interruptAClose(w)
+		w.Net.Heal()
+		w.ok(w.a.Sync(w.ctx))
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.mkdir(w.a, "done")
+		w.ok(w.a.Close(w.ctx))
+	})
+}
+
+// interruptAClose leaves client a cut off from the stores.
+func interruptAClose(w *world) {
+	f := w.open(w.a, "frame", create)
+	w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
+	w.write(f, 0, []byte("pixels"))
+	brief, cancel := context.WithTimeout(w.ctx, time.Second)
+	defer cancel()
+	w.fails(f.Close(brief), syscall.EINTR)
+}
+
 func TestTheLossOfAScratchFileNeedsNoReset(t *testing.T) {
 	run(t, func(w *world) {
 		f, reader := w.open(w.a, "scratch", create), w.open(w.a, "scratch", os.O_RDONLY)
