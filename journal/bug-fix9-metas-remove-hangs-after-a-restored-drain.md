@@ -1,9 +1,11 @@
-# After the restore of a drain, `metas remove` and `metas drain` wait in silence
+# After the restore of a drain, `metas remove` and `metas drain` waited in silence
 
-**State** Open.
+**State** Fixed.
 
-**Found by** An independent tester of [another fix](bug-ops-restored-drain-blames-the-spare.md) (a model). ced2b657 is right.
+**Found by** An independent tester of [another fix](bug-ops-restored-drain-blames-the-spare.md) (a model). It was in no release.
 
-**Cause** No seat changes hands until a recovery is accepted. The commands meet that refusal only if the roster does not have the drain already. No fix has been tried. `DrainMeta` could ask before it waits.
+**Cause** No seat changes hands until a recovery is accepted. The commands met that refusal only if the roster did not have the drain already.
 
-**Test** The reproducer of this name is marked.
+**Fix** They ask for the drain again, and so are refused at once, with the reason.
+
+**Test** `TestADrainInARestoredBackupSaysWhatItAwaits` in `internal/lab/sim`. **Cost** One call.

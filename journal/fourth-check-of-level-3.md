@@ -39,7 +39,7 @@ An upgrade from ced2b657 under load, with TLS and coding, had 36 faults and no v
 
 ## Leads that nobody has followed
 
-- By reading, a refusal of a term carries no recalls, yet `accept` in `client/internal/tree/leases.go` lets the walk go on using the cache. About 600,000 checked reads showed no old answer.
+- By reading, a refusal of a term carries no recalls, yet `accept` in `client/internal/tree/leases.go` lets the walk go on using the cache. About 600,000 checked reads showed no old answer. [Since fixed](bug-walk-uses-an-answer-that-a-refusal-overtook.md).
 - With 48 readers, a read took 3.1 s beside ten `chmod` of a directory each second, where ced2b657 took 0.8 s.
 - A directory's rename waits for its ancestors' shards, which may hold up its mount's later saves (Y10).
 - After another mount has renamed the working directory, `pin` with relative names gives ENOENT. It may pin the wrong directory if the old name is used again.

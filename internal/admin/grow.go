@@ -55,8 +55,9 @@ func DrainMeta(ctx context.Context, network wire.Network, metas []string, addres
 	if err != nil {
 		return err
 	}
-	err = o.arrange(ctx, &pb.ArrangeRequest{What: &pb.ArrangeRequest_Drain{Drain: address}},
-		func() bool { return slices.Contains(o.Draining, address) })
+	// A drain that has begun already is asked for again, since the timeline refuses one that cannot go on.
+	request, begun := &pb.ArrangeRequest{What: &pb.ArrangeRequest_Drain{Drain: address}}, slices.Contains(o.Draining, address)
+	err = o.arrange(ctx, request, func() bool { return slices.Contains(o.Draining, address) && (!begun || request.Version == o.Version) })
 	if err != nil {
 		return err
 	}

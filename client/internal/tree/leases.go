@@ -35,7 +35,7 @@ func (t *Tree[I]) accept(ctx context.Context, q Query, news *pb.Leases) metacach
 	if walk := t.walkOf(ctx); walk != nil && q.snapshot == 0 {
 		now := t.tick()
 		q.cache.NoteFilled(q.Shard, now)
-		if walk.noteStep(q.Shard, now); !q.InSession || q.cache != t.cache {
+		if walk.noteStep(q.Shard, now); news == nil || !q.InSession || q.cache != t.cache {
 			walk.shard = 0 // The present cache has heard no recalls from this answer.
 		}
 	} else if q.snapshot == 0 { // A walk may use these records too.

@@ -114,3 +114,28 @@ func TestWhatASecondLookupAsksOfItsShard(t *testing.T) {
 		})
 	}
 }
+
+// refusingShard gives no leases, as to a holder that has been late.
+type refusingShard struct{ emptyShard }
+
+func (s *refusingShard) Lookup(context.Context, ID, bool, func(*pb.Header) *pb.LookupRequest) (*pb.LookupReply, Query, error) {
+	return &pb.LookupReply{}, s.query("Lookup"), nil
+}
+
+func (s *refusingShard) RenewAtOnce(context.Context, []realm.Shard, func(*pb.Leases, Query)) {}
+
+func TestAWalkDoesNotUseAnAnswerThatARefusalHasOvertaken(t *testing.T) {
+	s, lease := &refusingShard{}, uint64(wire.ContentsLease(root.Ino))
+	s.tree = New(s, Config{CacheBytes: 1 << 20, Term: wire.ClientTerm}, newInode)
+	delayed, granted := s.query("Lookup"), s.leases(lease)
+	s.recalled = []uint64{lease} // Another client makes the name that the delayed answer denies.
+
+	ctx := new(Walk).Context(t.Context())
+	if err := s.tree.Lookup(ctx, Name{root, "first"}, Intent[*inode]{}); !errors.Is(err, syscall.ENOENT) {
+		t.Fatalf("got %v", err)
+	}
+	s.tree.accept(t.Context(), delayed, granted).Name(root.Ino, "made", nil)
+	if _, done, err := s.tree.lookupCached(ctx, Name{root, "made"}, Intent[*inode]{}); done {
+		t.Errorf("the cache answers: %v", err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -218,4 +219,28 @@ func TestCrewsOfEverySizeAreRestored(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADrainInARestoredBackupSaysWhatItAwaits(t *testing.T) {
+	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		vault, operator := simdisk.New(DiskCapacity), c.Net.Node("operator")
+		c.addSpares(1)
+		must(Await(ctx, c.Healthy))
+		remove := func(limit time.Duration) error {
+			ctx, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
+			return admin.DrainMeta(ctx, operator, Names(c.Metas), "meta2", true)
+		}
+		c.Metas[3].Kill() // So the drain begins, and cannot end.
+		if err := remove(time.Second); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("the first removal gives %v", err)
+		}
+		_, err := c.createBackup(ctx, vault, "/vault", 1)
+		c.destroyMetas()
+		must(errors.Join(err, c.restoreBackup(ctx, vault, "/vault"), c.awaitRestored(ctx)))
+		if err := remove(time.Minute); !strings.Contains(fmt.Sprint(err), "until the recovery is accepted") {
+			t.Errorf("before the acceptance, the removal gives %v", err)
+		}
+		must(errors.Join(c.acceptRecovery(ctx), remove(time.Minute)))
+	})
 }
