@@ -889,7 +889,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A restore advised missing data beside a whole backup](bug-ops-restore-advises-missing-data-beside-a-whole-backup.md) | Fixed |
 | [After a restore, `status` waited for a drain that waited for the operator](bug-ops-restored-drain-blames-the-spare.md) | Fixed |
 | [On a container's mount, a nested task exited with 0 without its frame](bug-fix5-nested-task-exits-0-without-its-frame.md) | Fixed |
-| [A backup keeps what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md) | Open |
+| [`backup create --keep 1` did not free what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md) | Fixed |
 | [A credential cannot be renewed once a subtree has been removed and rolled back](bug-ops-no-renewal-after-a-subtree-is-restored.md) | Open |
 | [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md) | Open |
 | [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Open |

@@ -44,8 +44,10 @@ An upgrade from ced2b657 under load, with TLS and coding, had 36 faults and no v
 - A directory's rename waits for its ancestors' shards, which may hold up its mount's later saves (Y10).
 - After another mount has renamed the working directory, `pin` with relative names gives ENOENT. It may pin the wrong directory if the old name is used again.
 - `sync` once waited 31 s for a paused mount that wrote an extra file at the destination.
-- After a forced recovery on the latest disks with coding, `fsck` reported leaked copies.
-- A dead store that has been drained still blocks `accept-recovery`.
+- After a forced recovery on the latest disks with coding, `fsck` reported leaked copies. A developer repeated it: 56 copies when files had just been removed and coded, and none on an idle cluster.
+  The stores delete nothing until the acceptance, and after it `fsck` was clean. The runbook had put such copies down to lost files alone, and is corrected.
+- A dead store that has been drained still blocks `accept-recovery`. A developer repeated it, and left it, since the runbook says so: the refusal advises `stores remove`, after which the acceptance passed.
+  A store that was drained while dead may have [the only parity of a forgotten stripe](bug-operator-accept-passes-while-parity-is-down.md).
 
 ## Verdicts
 

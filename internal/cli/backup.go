@@ -67,7 +67,11 @@ cluster's secret, so only its owner can read it.`,
 			}
 			syscall.Umask(0o077) // The files stay private even if they are moved out of their directory.
 			return target.run(func(network wire.Network, metas []string) error {
-				report, err := backup.Create(cmd.Context(), network, metas, options)
+				create := backup.Create
+				if options.Keep == 1 {
+					create = backup.CreateAlone
+				}
+				report, err := create(cmd.Context(), network, metas, options)
 				if err != nil {
 					return err
 				}

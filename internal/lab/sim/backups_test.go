@@ -510,3 +510,19 @@ func TestOnlyAnAdministratorMakesABackup(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupThatReplacesAllOthersFreesWhatWasJustRemoved(t *testing.T) {
+	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+		fs, vault := c.Connect("render").FS(), simdisk.New(DiskCapacity)
+		must(errors.Join(fs.WriteFile(ctx, "/kept", make([]byte, 1)), fs.WriteFile(ctx, "/removed", make([]byte, 10))))
+		old, err := c.createBackup(ctx, vault, "/vault", 1)
+		must(errors.Join(err, fs.RemoveAll(ctx, "/removed")))
+		report, err := backups.CreateAlone(ctx, c.Net.Node("archivist"), Names(c.Metas), backups.Options{Files: vault, To: "/vault"})
+		must(err)
+		if len(report.Expired) != 1 || report.Expired[0] != old.Number {
+			t.Errorf("it has expired %v, not backup %d", report.Expired, old.Number)
+		}
+		must(c.awaitStored(ctx, 1, 0))
+		must(errors.Join(fs.RemoveAll(ctx, "/kept"), c.awaitStored(ctx, 1, 1)))
+	})
+}
