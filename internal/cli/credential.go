@@ -169,6 +169,7 @@ func (f *credentialFlags) issue(cmd *cobra.Command, grant credential.Grant, file
 	if err != nil {
 		return err
 	}
+	warnOfReplacedSubtrees(cmd, authority, issued.Grant)
 	report := describeGrant(issued.Grant, false)
 	if report.File = file; f.json {
 		return printJSON(cmd, report)
@@ -220,6 +221,19 @@ func removedSubtrees(ctx context.Context, c *client.Client, authority *credentia
 		}
 	}
 	return removed
+}
+
+// warnOfReplacedSubtrees names the credentials of which a grant only seems to be a renewal.
+func warnOfReplacedSubtrees(cmd *cobra.Command, authority *credential.Authority, grant credential.Grant) {
+	issued, _ := authority.Issued() // The new credential is good without that record.
+	for _, earlier := range issued {
+		looksAlike := earlier.Role == grant.Role && earlier.ReadOnly == grant.ReadOnly &&
+			slices.Equal(slices.Sorted(slices.Values(earlier.Paths)), slices.Sorted(slices.Values(grant.Paths)))
+		if looksAlike && !earlier.HasLimitsOf(grant.Holder) && !earlier.HasExpired(time.Now()) {
+			cmd.PrintErrf("Warning: this cannot renew %s (%s), which has other directories by the same paths. Mounts that run with that must be mounted anew.\n",
+				earlier.Name, describeGrant(earlier, false).Serial)
+		}
+	}
 }
 
 func (r credentialReport) limits() string {

@@ -88,10 +88,11 @@ func TestARenewalMayNameASubtreeThatHasBeenRemoved(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, TLS: true})
 	whole, keys := cluster.MountPath(0), t.TempDir()
 	check(t, errors.Join(os.Mkdir(whole+"/heron", 0o755), os.Mkdir(whole+"/egret", 0o755)))
+	var said string
 	issue := func(name string) (*credential.Credential, error) {
 		file := filepath.Join(keys, name)
 		out, err := exec.Command(labtest.Binary(t), "credential", "issue", name, "--role", "render", "--subtree", "/heron", "--subtree", "/egret", "--out", file, "--dir", cluster.Dir).CombinedOutput()
-		if err != nil {
+		if said = string(out); err != nil {
 			return nil, fmt.Errorf("%w: %s", err, out)
 		}
 		return credential.Load(file)
@@ -105,5 +106,11 @@ func TestARenewalMayNameASubtreeThatHasBeenRemoved(t *testing.T) {
 	next, err := issue("next")
 	check(t, err)
 	_, err = first.Renewed(next)
-	check(t, err)
+	check(t, errors.Join(err, os.Mkdir(whole+"/egret", 0o755)))
+	if strings.Contains(said, "Warning") {
+		t.Errorf("a sound renewal says %q", said)
+	}
+	if _, err := issue("remade"); err != nil || !strings.Contains(said, "cannot renew first") {
+		t.Errorf("with a new directory at the path, it says %q: %v", said, err)
+	}
 }
