@@ -901,3 +901,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [After a chown, an append beside a stalled truncation held up its whole directory](bug-appender-locks-the-directory-after-a-chown.md) | Fixed |
 | [After the restore of a drain, `metas remove` and `metas drain` waited in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Fixed |
 | [After a refusal of a term, a walk could use an older answer](bug-walk-uses-an-answer-that-a-refusal-overtook.md) | Fixed |
+| [`sync` lost an edit at its destination if the source renamed its directory](bug-lib5-sync-loses-an-edit-in-a-renamed-directory.md) | Fixed |
+| [A mirror overwrote a hard link outside its destination if the source had one outside too](bug-lib5-mirror-overwrites-a-link-outside-again.md) | Fixed |
+| [`pin` ran its command in another directory than its caller's](bug-lib5-pin-runs-in-another-directory.md) | Fixed |

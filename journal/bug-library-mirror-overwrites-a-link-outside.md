@@ -10,7 +10,7 @@
 
 **Cause** The copier patched a file in place, and set its attributes, however many links it had.
 
-**Fix** A file that has more links than its source is replaced if anything about it must change.
+**Fix** A file that has more links than its source is replaced if anything about it must change. [That was not enough](bug-lib5-mirror-overwrites-a-link-outside-again.md).
 
 **Test** `TestOthersAtADestination`, "keep the bytes of their own hard links".
 

@@ -313,7 +313,7 @@ func (l *layout) workingDirectory() (string, error) {
 		if outer.kind == unnamed && !slices.ContainsFunc(outer.inner, func(it *item) bool { return isWithin(it.path, dir) }) {
 			return "", fmt.Errorf("the working directory %q is neither pinned nor live: add . or --live . or start elsewhere", dir)
 		}
-		return dir, nil
+		return dir, checkWorkingDirectory(dir)
 	}
 	return "", nil
 }

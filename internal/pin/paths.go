@@ -57,6 +57,9 @@ func visibleMounts() ([]*mountinfo.Info, error) {
 func openDirectory(given string) (dir *os.File, resolved string, links []*item, err error) {
 	if !path.IsAbs(given) {
 		working, err := syscall.Getwd()
+		if err == nil {
+			err = checkWorkingDirectory(working)
+		}
 		if err != nil {
 			return nil, "", nil, err
 		}
@@ -106,4 +109,17 @@ func checkLeadsTo(path string, file *os.File) error {
 		return err
 	}
 	return errors.New("another directory has taken its place meanwhile")
+}
+
+// checkWorkingDirectory makes sure of the path that getcwd has given. The kernel keeps the name of a directory that another mount has renamed.
+func checkWorkingDirectory(path string) error {
+	working, err := os.Stat(".")
+	if err != nil {
+		return fmt.Errorf("the working directory cannot be used: %w", err)
+	}
+	found, err := os.Stat(path)
+	if errors.Is(err, syscall.ENOENT) || err == nil && !os.SameFile(found, working) {
+		return fmt.Errorf("the working directory is no longer at %q: cd to it again", path)
+	}
+	return err
 }

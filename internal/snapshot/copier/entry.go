@@ -84,7 +84,7 @@ func (w *walk) mendFile(ctx context.Context, e *entry) error {
 // reuse mends the old file in its place, if that is possible.
 func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 	stale, known := w.patches[e.path]
-	if e.old.stat.Nlink > e.source.stat.Nlink && (len(stale) > 0 || !e.looksSame()) {
+	if e.old.stat.Nlink > 1 && (len(stale) > 0 || !e.looksSame()) && !w.patchesAllNames(e.old) {
 		return false, nil // Its other names, which may be outside the destination, must keep what they have.
 	}
 	provedEqual := known && len(stale) == 0 && e.old.stat.Size == e.source.stat.Size

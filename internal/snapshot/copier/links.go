@@ -66,6 +66,30 @@ func (l *links) claim(old, source *node) bool {
 	return true
 }
 
+// patchedNames counts the names that files of the destination have among a walk's patches.
+type patchedNames struct {
+	once sync.Once
+	// count and links are by file. The latter is the highest number seen, since the walk replaces names meanwhile.
+	count, links map[identity]uint64
+}
+
+// patchesAllNames reports whether a file of the destination has no name but those that are to change. The source's
+// number of links cannot tell, since that includes the ones outside the source.
+func (w *walk) patchesAllNames(old *node) bool {
+	p := &w.patched
+	p.once.Do(func() {
+		p.count, p.links = map[identity]uint64{}, map[identity]uint64{}
+		for name := range w.patches {
+			if file, err := w.destination.find(name); err == nil { // A name that is not counted makes its file be replaced.
+				p.count[file.identity()]++
+				p.links[file.identity()] = max(p.links[file.identity()], uint64(file.stat.Nlink)) //nolint:unconvert // It is smaller on arm64.
+				file.close()
+			}
+		}
+	})
+	return p.count[old.identity()] >= max(p.links[old.identity()], uint64(old.stat.Nlink)) //nolint:unconvert // As above.
+}
+
 // mendLinked copies a file under the first of its names, and links the others to that.
 func (w *walk) mendLinked(ctx context.Context, e *entry) error {
 	first, isFirst := w.links.meet(e.source, e.path)

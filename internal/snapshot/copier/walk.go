@@ -23,6 +23,7 @@ type walk struct {
 	only map[string][]string
 	// patches has the files that are known to differ in just these parts.
 	patches map[string][]Extent
+	patched patchedNames
 
 	mu      sync.Mutex
 	waiting []*directory // The last is taken first, which keeps few directories open.

@@ -3,6 +3,7 @@ package send
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -64,16 +65,20 @@ func (s *Send) dropKeptIfUnharmed() {
 		return
 	}
 	done, err := changesSince(s.destination, s.kept)
-	theirs := suspectsOf(s.atRisk)
+	theirs, touched, onTheWay := suspectsOf(s.atRisk), map[string]bool{}, map[string]bool{".": true}
+	for _, change := range s.atRisk {
+		touched[change.Path] = true
+		for p := change.Path; !onTheWay[p]; p = path.Dir(p) {
+			onTheWay[p] = true
+		}
+	}
+	// A directory that was moved or removed stands for all that was below it.
 	replacesFile := func(change client.Change) bool {
-		return change.Kind != client.Added && (change.Kind != client.Changed || !change.Dir) && theirs.has(cmp.Or(change.From, change.Path))
+		former := cmp.Or(change.From, change.Path)
+		return change.Kind != client.Added && (change.Kind != client.Changed || !change.Dir) && (theirs.has(former) || onTheWay[former])
 	}
 	// Unlike the exact diff, this one leaves out the directories that only have another time.
 	plain, otherErr := control.Subject{Dir: s.destination}.Diff(s.kept.Sequence, 0, nil)
-	touched := map[string]bool{}
-	for _, change := range s.atRisk {
-		touched[change.Path] = true
-	}
 	changesDir := func(change client.Change) bool {
 		return change.Kind == client.Changed && change.Dir && (touched[change.Path] || theirs.has(change.Path))
 	}

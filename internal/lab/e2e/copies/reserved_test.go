@@ -49,6 +49,9 @@ func testOthers(t *testing.T, prepare func(local.Node, *exec.Cmd)) {
 		"end the transfer if they delete its marker":          testMarkerDeleted,
 		"shut out a mirror if they begin another transfer":    testTransferTakenOver,
 		"find in a snapshot what a sync has replaced":         testSyncKeeps,
+		"find it there if its directory was renamed":          testSyncKeepsBelow(`mv shot other`),
+		"find it there if its directory was removed":          testSyncKeepsBelow(`rm -r shot`),
+		"keep them if the source has links outside too":       testLinksOutsideBoth,
 		"stop the mirror if they come just before its marker": testChangeBeforeTheCheck,
 		"do not include the receiver's own late close":        testLateClose,
 		"cannot reserve a directory that is not their own":    testOnlyOwnersReserve,
@@ -146,6 +149,15 @@ func testSyncKeeps(t *testing.T, s neighbours) {
 		t.Errorf("it said %q", r.stderr)
 	}
 	shell(t, s.second, `[[ $(cat .snap/before-sync-*/shot/still) == mine ]]; echo x >new`)
+}
+
+func testSyncKeepsBelow(change string) func(*testing.T, neighbours) {
+	return func(t *testing.T, s neighbours) {
+		shell(t, s.elsewhere, `echo mine >shot/still`)
+		shell(t, s.first, change+`; mkdir .snap/c`)
+		syncEqual(t, s.first+"/.snap/c", s.second, "--delete")
+		shell(t, s.second, `[[ $(cat .snap/before-sync-*/shot/still) == mine ]]`)
+	}
 }
 
 func testOnlyOwnersReserve(t *testing.T, s neighbours) {
@@ -280,6 +292,20 @@ func testMappingInTheWay(t *testing.T, s neighbours) {
 	}))
 	check(t, m.in.Close(), m.Wait())
 	s.wantEqualSnapshots(t, "b")
+}
+
+func testLinksOutsideBoth(t *testing.T, s neighbours) {
+	shell(t, s.first, `ln shot/still ../daily; ln shot/still twin; mkdir .snap/c`)
+	s.mirror(t)
+	shell(t, s.first, `chmod 600 twin; mkdir .snap/chmod`)
+	if r := syncEqual(t, s.first+"/.snap/chmod", s.second); r.Bytes != 0 {
+		t.Errorf("a new mode took %d bytes", r.Bytes)
+	}
+	shell(t, s.second, `ln twin ../delivery`)
+	shell(t, s.first, `echo 2 >shot/still; mkdir .snap/d`)
+	s.mirror(t)
+	s.wantEqualSnapshots(t, "d")
+	shell(t, s.second, `[[ $(cat ../delivery) == 1 && $(cat twin) == 2 && twin -ef shot/still ]]`)
 }
 
 func testLinkOutside(t *testing.T, s neighbours) {

@@ -25,6 +25,7 @@ func TestHowAPinnedTaskEnds(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	for name, test := range map[string]func(*testing.T, *local.Cluster, dirs){
 		"rollback": testRollbackOfOutput, "moved": testFailedTaskHasMoved, "killed": testTaskIsKilledAtItsEnd, "term": testTermInOutage,
+		"renamed": testStartInRenamedDirectory,
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := dirs{cluster.MountPath(0) + "/" + name, cluster.MountPath(1) + "/" + name}
@@ -93,6 +94,16 @@ func testRollbackOfOutput(t *testing.T, cluster *local.Cluster, d dirs) {
 	}
 	for _, task := range tasks {
 		task.finish()
+	}
+}
+
+// Another mount puts the working directory aside, and a new one takes its name.
+func testStartInRenamedDirectory(t *testing.T, _ *local.Cluster, d dirs) {
+	for i, live := range []string{d.a, "."} {
+		labtest.Shell(t, d.a, fmt.Sprintf(`mkdir shot%[1]d; cd shot%[1]d; mv %[2]s/shot%[1]d{,.old}; mkdir %[2]s/shot%[1]d
+			status=0; said=$(%[3]s pin --live %[4]s -- touch frame 2>&1) || status=$?
+			[[ $status != 0 && $said == *'cd to it again'* && ! -e %[2]s/shot%[1]d/frame ]]`, i, d.b, labtest.Binary(t), live))
+		labtest.Shell(t, d.a, fmt.Sprintf(`cd shot%[1]d.old; %[2]s pin --live %[3]s -- touch frame; [[ -e frame ]]`, i, labtest.Binary(t), live))
 	}
 }
 
