@@ -267,13 +267,14 @@ func (c *Client) close(ctx, flushing context.Context) error {
 	}
 	c.closed = true
 	c.changed.raise()
+	c.leaveUnfinishedLocked()
 	c.session.log.EndSplitWrites()
 	err := interrupted(ctx)
 	if err == nil {
 		err = c.barrierLocked(flushing)
 	}
 	s := c.session
-	c.awaitFinishedLocked(flushing, wire.LongPoll) // What has a mark when the session ends is never finished.
+	c.awaitClosesLocked(flushing, s)
 	giveBack := c.giveBack(s)
 	c.giveBackRoomLocked(s)
 	c.abandonLocked(s)

@@ -25,7 +25,7 @@ type inode struct {
 	fenced     int    // Those that could until a session was lost.
 	overtaken  uint64 // Writers that were opened before this position have failed. See overtake.
 	unfinished bool   // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
-	abandoning int    // The calls of File.Abandon that are under way.
+	abandoning int    // The calls of File.Abandon that are under way, and one more after leaveUnfinishedLocked.
 	unclosed   bool   // No writer has called close(2) since this client's last change.
 	restarts   uint64 // How often this client has emptied it.
 

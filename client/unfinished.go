@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -165,14 +167,52 @@ func (c *Client) SetHistory(ctx context.Context, node Node, history History) err
 func (c *Client) awaitFinished(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.awaitFinishedLocked(ctx, finishPatience+c.router.Node.FirstCall())
+	ctx, cancel := context.WithTimeout(ctx, finishPatience+c.router.Node.FirstCall())
+	defer cancel()
+	c.awaitFinishedLocked(ctx, c.session)
 }
 
-func (c *Client) awaitFinishedLocked(ctx context.Context, patience time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for s := c.session; len(s.finished) > 0 && c.await(ctx, s.told.next()) == nil; {
+func (c *Client) awaitFinishedLocked(ctx context.Context, s *session) {
+	for len(s.finished) > 0 && c.await(ctx, s.told.next()) == nil {
 	}
+}
+
+// leaveUnfinishedLocked is for a client that has begun to refuse changes. The files that are being written keep their marks
+// until the session's end abandons them, since a close from now on may follow a refused write, or a refused Abandon.
+func (c *Client) leaveUnfinishedLocked() {
+	for _, interest := range c.interests {
+		for _, n := range interest.inodes {
+			if n.unfinished || n.abandoning > 0 {
+				n.abandoning++
+			}
+		}
+	}
+}
+
+// awaitClosesLocked precedes the end of a session, which abandons each file that still has its lease or its mark.
+// A barrier is not enough, since it passes a release that has no writes, and a reclaim of pages may put that off too.
+func (c *Client) awaitClosesLocked(ctx context.Context, s *session) {
+	ctx, cancel := context.WithTimeout(ctx, wire.FenceAfter)
+	defer cancel()
+	var files []*inode
+	for _, interest := range c.interests {
+		files = slices.AppendSeq(files, maps.Values(interest.inodes))
+	}
+	slices.SortFunc(files, func(a, b *inode) int { return cmp.Compare(a.node.Ino, b.node.Ino) }) // So that a simulation repeats.
+	for _, n := range files {
+		for !s.ended && c.isLettingGoLocked(n) && c.await(ctx, n.changed.next()) == nil {
+		}
+	}
+	if c.awaitFinishedLocked(ctx, s); ctx.Err() != nil && (len(s.finished) > 0 || slices.ContainsFunc(files, c.isLettingGoLocked)) {
+		c.config.Log.Warn("the servers have not heard of every close, so some files may stay unfinished")
+	}
+}
+
+// isLettingGoLocked reports whether a file has been closed, and its lease has yet to end or its mark to come.
+// A request that waits for another client's lease is best withdrawn by the session's end.
+func (c *Client) isLettingGoLocked(n *inode) bool {
+	waitsForOther := n.lease.state == acquiring && c.hasOtherWriterLocked(n)
+	return n.writers == 0 && n.abandoning == 0 && (n.lease.state != unleased && !waitsForOther || n.marking != nil)
 }
 
 // endSaveLocked notes, for the next heartbeat, how long a handle that wrote has waited.

@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -174,6 +176,92 @@ func TestAClientThatStopsRightAfterACloseLeavesItsFileFinished(t *testing.T) {
 		time.Sleep(time.Second)
 		w.equal("open", w.unfinished("open"), true)
 		w.equal("closed", w.unfinished("closed"), false)
+	})
+}
+
+// Neither a release without writes nor the word of a close has a caller who waits for it.
+func TestAClientThatStopsWaitsUntilItsClosesAreKnown(t *testing.T) {
+	// Each writes a file and closes it, and calls hold before the part that is to be late.
+	for name, leave := range map[string]func(w *world, hold func()){
+		"the release": func(w *world, hold func()) {
+			f := w.open(w.a, "f", create)
+			w.write(f, 0, []byte("whole"))
+			other := w.open(w.a, "f", os.O_WRONLY) // It keeps the lease.
+			w.ok(f.Close(w.ctx))
+			hold()
+			w.ok(other.Close(w.ctx))
+		},
+		"a release that leaves a mark": func(w *world, hold func()) {
+			f := w.open(w.a, "f", create)
+			hold()
+			rival := w.open(w.b, "f", os.O_WRONLY)
+			go func() { w.ok(errors.Join(rival.AwaitOtherWriter(w.ctx), rival.Close(w.ctx))) }()
+			time.Sleep(100 * time.Millisecond)
+			w.ok(f.Close(w.ctx))
+		},
+		"the word": func(w *world, hold func()) {
+			f := w.halfSaved(w.a, "f")
+			hold()
+			w.ok(f.Close(w.ctx))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				leave(w, func() {
+					arrival := after(3 * time.Second)
+					w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+						if call.From == "a" && slices.Contains([]uint16{wire.Commit.ID, wire.Finished.ID, wire.Attend.ID}, call.Request.Method) {
+							fate.HoldRequest = arrival
+						}
+						return fate
+					})
+				})
+				w.ok(w.a.Close(w.ctx))
+				w.a = w.Connect("c")
+				time.Sleep(5 * time.Second)
+				w.equal("unfinished", w.unfinished("f"), false)
+			})
+		})
+	}
+}
+
+func TestAFileThatAStoppingClientCutsOffStaysUnfinished(t *testing.T) {
+	run(t, func(w *world) {
+		marked, leased, slow := w.halfSaved(w.a, "marked"), w.open(w.a, "leased", create), w.halfSaved(w.a, "slow")
+		w.write(leased, 0, []byte("half"))
+		arrival := after(time.Second)
+		intercept(w, wire.Finished, func(*pb.FinishedRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: arrival} })
+		w.ok(slow.Close(w.ctx))
+		stopped := make(chan error)
+		go func() { stopped <- w.a.Close(w.ctx) }()
+		time.Sleep(100 * time.Millisecond)
+		for _, f := range []*client.File{marked, leased} {
+			w.equal("a write is refused", second(f.WriteAt(w.ctx, []byte("rest"), 4)) != nil, true)
+			_ = f.Release(w.ctx) // Its program has given up.
+		}
+		w.ok(<-stopped)
+		w.a = w.Connect("c")
+		time.Sleep(5 * time.Second)
+		for name, want := range map[string]bool{"marked": true, "leased": true, "slow": false} {
+			w.equal(name, w.unfinished(name), want)
+		}
+	})
+}
+
+func TestAFileWhoseWriterDiesAsItsClientStopsStaysUnfinished(t *testing.T) {
+	run(t, func(w *world) {
+		f, slow := w.halfSaved(w.a, "frame"), w.halfSaved(w.a, "slow")
+		ended, cancel := context.WithCancel(w.ctx)
+		cancel()
+		w.Net.Pause("a")
+		time.Sleep(15 * time.Second) // Changes now wait for a heartbeat.
+		f.Abandon(ended, func(string) bool { return true })
+		_, _ = f.Release(ended), slow.Release(ended) // The client waits for the word of the second.
+		time.AfterFunc(100*time.Millisecond, func() { w.Net.Resume("a") })
+		w.ok(w.a.Close(w.ctx))
+		w.a = w.Connect("c")
+		time.Sleep(5 * time.Second)
+		w.equal("unfinished", w.unfinished("frame"), true)
 	})
 }
 
