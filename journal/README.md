@@ -906,3 +906,5 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`sync` lost an edit at its destination if the source renamed its directory](bug-lib5-sync-loses-an-edit-in-a-renamed-directory.md) | Fixed |
 | [A mirror overwrote a hard link outside its destination if the source had one outside too](bug-lib5-mirror-overwrites-a-link-outside-again.md) | Fixed |
 | [`pin` ran its command in another directory than its caller's](bug-lib5-pin-runs-in-another-directory.md) | Fixed |
+| [A directory's rename waits for its ancestors' shards](bug-check5-rename-waits-for-an-ancestors-shard.md) | Open |
+| [A snapshot waits for its mount's write to a shard that holds nothing of it](bug-check5-snapshot-waits-for-a-write-on-another-shard.md) | Open |

@@ -1,0 +1,13 @@
+# A directory's rename waits for its ancestors' shards
+
+**State** Open.
+
+**Found by** An independent tester of the promises (a model). ced2b657 does not wait.
+
+**Seen** 2 of 2. A show's crew was paused, and a job renamed a directory in a shot that lay on other crews. The rename waited with the shot locked, so a snapshot of the shot from that mount waited too (Y10). Once the `mv` was killed, so did the mount's later saves.
+
+**Cause** `forerunnersAbove` asks each ancestor for the directories whose name it has taken, so that a move cannot hide a lost pass. That wrong answer was worse, so its fix stays.
+
+**Not tried** Having the timeline, which has the whole tree, note which directories have forerunners. Or marking the past as unknown after a short wait, which would leave the shot unchecked.
+
+**Test** The reproducer of this name is marked.
