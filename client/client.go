@@ -268,6 +268,7 @@ func (c *Client) close(ctx, flushing context.Context) error {
 	}
 	c.closed = true
 	c.changed.raise()
+	c.leaveUnfinishedLocked()
 	c.session.log.EndSplitWrites()
 	err := interrupted(ctx)
 	if err == nil {
@@ -275,7 +276,7 @@ func (c *Client) close(ctx, flushing context.Context) error {
 	}
 	err = c.lateLoss.tellSync(err)
 	s := c.session
-	c.awaitFinishedLocked(flushing, wire.LongPoll) // What has a mark when the session ends is never finished.
+	c.awaitClosesLocked(flushing, s)
 	giveBack := c.giveBack(s)
 	c.giveBackRoomLocked(s)
 	c.abandonLocked(s)
