@@ -909,3 +909,5 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`pin` ran its command in another directory than its caller's](bug-lib5-pin-runs-in-another-directory.md) | Fixed |
 | [A directory's rename waits for its ancestors' shards](bug-check5-rename-waits-for-an-ancestors-shard.md) | Open |
 | [A snapshot waits for its mount's write to a shard that holds nothing of it](bug-check5-snapshot-waits-for-a-write-on-another-shard.md) | Open |
+| [A sent snapshot was recorded as another shot's](bug-lib5-sent-snapshot-gets-another-shots-origin.md) | Fixed |
+| [`sync` failed where a directory took the place of an unfinished file](bug-lib5-sync-fails-where-an-unfinished-file-changes-type.md) | Fixed |

@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/pin/namespace"
+	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -313,7 +314,7 @@ func (l *layout) workingDirectory() (string, error) {
 		if outer.kind == unnamed && !slices.ContainsFunc(outer.inner, func(it *item) bool { return isWithin(it.path, dir) }) {
 			return "", fmt.Errorf("the working directory %q is neither pinned nor live: add . or --live . or start elsewhere", dir)
 		}
-		return dir, checkWorkingDirectory(dir)
+		return dir, workdir.Check(dir)
 	}
 	return "", nil
 }

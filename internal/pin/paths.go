@@ -11,6 +11,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/process/workdir"
 )
 
 const (
@@ -56,10 +58,7 @@ func visibleMounts() ([]*mountinfo.Info, error) {
 // Those agree with each other even if a link is switched, or a directory renamed, meanwhile.
 func openDirectory(given string) (dir *os.File, resolved string, links []*item, err error) {
 	if !path.IsAbs(given) {
-		working, err := syscall.Getwd()
-		if err == nil {
-			err = checkWorkingDirectory(working)
-		}
+		working, err := workdir.Path()
 		if err != nil {
 			return nil, "", nil, err
 		}
@@ -109,17 +108,4 @@ func checkLeadsTo(path string, file *os.File) error {
 		return err
 	}
 	return errors.New("another directory has taken its place meanwhile")
-}
-
-// checkWorkingDirectory makes sure of the path that getcwd has given. The kernel keeps the name of a directory that another mount has renamed.
-func checkWorkingDirectory(path string) error {
-	working, err := os.Stat(".")
-	if err != nil {
-		return fmt.Errorf("the working directory cannot be used: %w", err)
-	}
-	found, err := os.Stat(path)
-	if errors.Is(err, syscall.ENOENT) || err == nil && !os.SameFile(found, working) {
-		return fmt.Errorf("the working directory is no longer at %q: cd to it again", path)
-	}
-	return err
 }

@@ -60,9 +60,14 @@ func (w *walk) mend(ctx context.Context, dir *directory, name string, mayExist b
 		w.add(dir, e.path)
 		return nil
 	case e.source.stat.Nlink > 1:
-		return w.mendLinked(ctx, e)
+		err = w.mendLinked(ctx, e)
+	default:
+		err = w.mendFile(ctx, e)
 	}
-	return w.mendFile(ctx, e)
+	if err == nil {
+		w.keepMark(dir, name)
+	}
+	return err
 }
 
 // mendFile is for anything but a directory.

@@ -158,11 +158,7 @@ func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 		if !has(present, name) && isHidden(dir.destination, name) {
 			return errReserved
 		}
-		err := w.mend(ctx, dir, name, has(present, name) && !dir.made)
-		if err == nil {
-			w.keepMark(dir, name)
-		}
-		return err
+		return w.mend(ctx, dir, name, has(present, name) && !dir.made)
 	})
 	w.keepHistory(ctx, dir, w.only != nil)
 	return w.awaitCloses(ctx, dir, names)

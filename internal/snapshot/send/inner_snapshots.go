@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/process/workdir"
 )
 
 // Directories of the destination may have snapshots of their own, as the shots of a site that
@@ -41,10 +42,7 @@ func (s *Send) renameDirs(ctx context.Context, changes, drift []client.Change) {
 
 // makeAside is the copier.Options.SetAside. Its mode keeps out those whom the directories above used to.
 func (s *Send) makeAside() (string, error) {
-	destination, err := filepath.Abs(s.destination)
-	if err == nil {
-		destination, err = filepath.EvalSymlinks(destination)
-	}
+	destination, err := workdir.Resolve(s.destination)
 	if err != nil {
 		return "", err
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/copier"
 )
@@ -103,10 +104,7 @@ func (s *Send) examine() (err error) {
 
 // findSnapshot leaves s.snapshot unset unless the source is the top of one.
 func (s *Send) findSnapshot() error {
-	source, err := filepath.Abs(s.source)
-	if err == nil {
-		source, err = filepath.EvalSymlinks(source)
-	}
+	source, err := workdir.Resolve(s.source)
 	snapDir, name := filepath.Dir(source), filepath.Base(source)
 	if err != nil || filepath.Base(snapDir) != realm.SnapDir {
 		return err

@@ -44,6 +44,8 @@ func TestSync(t *testing.T) {
 		"an unfinished frame is unfinished on the second site":  testUnfinished,
 		"what cannot be copied or kept is reported":             testProblems,
 		"a request that makes no sense changes nothing":         testRefusals,
+		"a directory can replace an unfinished file":            testDirectoryForUnfinished,
+		"a relative snapshot is not taken for another shot's":   testRelativeSnapshot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,6 +54,27 @@ func TestSync(t *testing.T) {
 			test(t, s)
 		})
 	}
+}
+
+func testDirectoryForUnfinished(t *testing.T, s sites) {
+	shell(t, s.first, `sh -c 'exec 3>cache; echo half >&3; kill -KILL $$' || true`)
+	syncEqual(t, s.first, s.second)
+	shell(t, s.first, `rm cache; mkdir cache`)
+	syncEqual(t, s.first, s.second, "--delete", "--workers=1") // With more, the directory is sometimes made in time.
+}
+
+func testRelativeSnapshot(t *testing.T, s sites) {
+	shell(t, s.first, fmt.Sprintf(`copy=%q there=%q
+		mkdir -p shot/sub next; echo shot >shot/scene; echo next >next/scene; mkdir {shot,next}/.snap/monday
+		ln -s ../shot/sub next/link
+		(cd next/link; realmfs sync ../.snap/monday "$copy by link") # To the shell, .. is next.
+		echo frame >next/frame; mkdir next/.snap/tuesday
+		if realmfs sync --delete next/.snap/tuesday "$copy by link"; then cmp next/scene "$copy by link/scene"; fi
+
+		cd shot; mv "$there/shot" "$there/v1"; mv "$there/next" "$there/shot"
+		if env -u PWD realmfs sync .snap/monday "$copy"; then cmp .snap/monday/scene "$copy/scene"; fi
+		realmfs sync --delete "$there/shot/.snap/tuesday" "$copy"
+		cmp "$there/shot/scene" "$copy/scene"`, s.second, strings.Replace(s.second, "copy: ", "", 1)))
 }
 
 func noise(size int) []byte {

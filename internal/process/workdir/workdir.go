@@ -1,0 +1,43 @@
+// Package workdir gives relative paths their full names. Getcwd cannot be trusted for that, since the
+// kernel keeps the name of a directory that another mount has renamed, and another one may have taken it.
+package workdir
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Path returns the working directory's path, which has no symbolic links.
+func Path() (string, error) {
+	path, err := syscall.Getwd()
+	if err != nil {
+		return "", fmt.Errorf("the working directory has no path: %w", err)
+	}
+	return path, Check(path)
+}
+
+// Check makes sure that a path leads to the working directory.
+func Check(path string) error {
+	working, err := os.Stat(".")
+	if err != nil {
+		return fmt.Errorf("the working directory cannot be used: %w", err)
+	}
+	found, err := os.Stat(path)
+	if errors.Is(err, syscall.ENOENT) || err == nil && !os.SameFile(found, working) {
+		return fmt.Errorf("the working directory is no longer at %q: cd to it again", path)
+	}
+	return err
+}
+
+// Resolve returns an existing file's absolute path, with no symbolic links.
+func Resolve(path string) (string, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil || filepath.IsAbs(path) {
+		return path, err
+	}
+	dir, err := Path()
+	return filepath.Join(dir, path), err
+}
