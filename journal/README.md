@@ -896,6 +896,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md) | Open |
 | [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Open |
 | [The library's `Sync` succeeded after the writes of an interrupted `Close` were lost](bug-lib5-library-sync-confirms-a-lost-write.md) | Fixed |
+| [A task exited with 0 though its frame was in a replaced directory inside a live one](bug-lib5-frame-in-a-replaced-inner-directory-exits-0.md) | Fixed |
 | [A task wrote frames in a replaced pinned shot, and exited with 0](bug-fix5-frames-in-a-replaced-pinned-shot-exit-0.md) | Fixed |
 | [A directory that left a staging directory under its own name was refused for another shot's pass](bug-fix6-staged-directory-that-keeps-its-name-is-refused.md) | Fixed |
 | [A shot that is moved out of a remade directory is unchecked for all who cannot see that one](bug-fix6-published-shot-is-unchecked-for-others.md) | Open |

@@ -124,6 +124,9 @@ func (r controlled) NewView(token uint64, at, belowTop string, backing control.B
 		top := newView(t, at)
 		pinned, found := t.sources[backing.Pinned]
 		switch top.isBacked = backing.Live || found; {
+		case backing.Live && found:
+			name += unbound
+			top.way, t.sources[name] = way, offer{source{live, top}, noGates}
 		case backing.Live:
 			if t.leader != nil {
 				name += control.Coverable

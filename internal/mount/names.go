@@ -107,6 +107,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil && dir {
 		f.table.NoteRemoval(at, in.Pid)
+		r.forgetWaysThrough(at.ByID())
 	}
 	return r.status(err)
 }
@@ -140,6 +141,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if err := r.removing([]*node{from.Dir, to.Dir}, []*dentry{source, target}, rename); err != nil {
 		return r.status(err)
 	}
+	r.forgetWaysThrough(from.ByID(), to.ByID())
 	if flags != client.Exchange {
 		from = place{}
 		f.doubtLinks(target)

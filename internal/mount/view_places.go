@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,6 +21,15 @@ import (
 //
 // A pinned directory keeps its contents when it is replaced, and those include the live directories inside it. A task may go on reading
 // them. But it may change nothing any more, since nobody would find that at the path.
+//
+// A live directory that lies inside another is no mount point, whether it is named or only on the way to one. If the task has made changes
+// below it, its path is checked at the task's end too. For that it has a source that nobody binds.
+
+// unbound ends the name of such a source.
+const unbound = "-unbound"
+
+// noGates keeps it out of every gate, since no node has this number.
+var noGates = []uint64{0}
 
 // wayStep says that a live name led to a directory.
 type wayStep struct {
@@ -28,8 +40,10 @@ type wayStep struct {
 
 // wayAlong returns the last steps of a path by which the kernel has just reached the request's directory. The last comes first.
 // They end with the path or at a view's top. If that is the live directory of one of the caller's tasks, its way follows.
-func (r *request) wayAlong(at string) (way []wayStep) {
-	n := r.node
+func (r *request) wayAlong(at string) []wayStep { return r.wayDownTo(r.node, at) }
+
+// wayDownTo is wayAlong for any directory by which the kernel has reached the request's node.
+func (r *request) wayDownTo(n *node, at string) (way []wayStep) {
 	for _, name := range r.table.NamesUpFrom(n) {
 		parent := r.table.Parent(n)
 		if name != path.Base(at) || parent == nil || parent.ID.ReadOnly() {
@@ -123,14 +137,14 @@ func (r *request) noteChangeBelow() {
 			suspects = append(suspects, t)
 		}
 	}
-	news := map[*task][]client.Node{}
+	news := map[*task][]*node{}
 	for _, t := range suspects {
 		if t == nil || t.Ended() || !slices.Contains(r.origin.Tasks, t.Task) {
 			continue
 		}
 		for _, n := range way {
-			if _, isNoted := t.changedBelow.Load(n.ID); !isNoted && slices.Contains(t.live, n.ID.Ino) {
-				news[t] = append(news[t], n.ID)
+			if _, isNoted := t.changedBelow.Load(n.ID); !isNoted && (slices.Contains(t.live, n.ID.Ino) || t.hasOnAWay(n)) {
+				news[t] = append(news[t], n)
 			}
 		}
 	}
@@ -140,24 +154,64 @@ func (r *request) noteChangeBelow() {
 	}
 	for _, t := range authors {
 		for _, dir := range news[t] {
-			t.changedBelow.Store(dir, true)
+			if t.hasOnAWay(dir) {
+				r.keepWay(t, dir)
+			}
+			t.changedBelow.Store(dir.ID, true)
+		}
+	}
+}
+
+// hasOnAWay reports whether a node is a live directory below the top of one of the task's views.
+func (t *task) hasOnAWay(n *node) bool {
+	return n.view != nil && n.view.task == t && n.view.way == nil && !n.ID.ReadOnly()
+}
+
+// keepWay gives such a directory a source. The first stays, so that a task has no more of them than its views have entries.
+func (r *request) keepWay(t *task, dir *node) {
+	v := newView(t, dir.view.path)
+	v.way = r.wayDownTo(dir, v.path)
+	name := fmt.Sprintf("%x%s", sha256.Sum256([]byte(r.tasks.secret+v.path)), unbound)
+	_ = r.tasks.with(t.uid, t.token, func(t *task) error { // It fails if nobody is left to ask for the verdict.
+		if _, found := t.sources[name]; !found {
+			t.sources[name] = offer{source{client.Attr{Node: dir.ID}, v}, noGates}
+		}
+		return nil
+	})
+}
+
+// forgetWaysThrough follows the removal or the replacement of some names. A task that does that to its own directory knows where its changes are.
+func (r *request) forgetWaysThrough(places ...client.Place) {
+	if len(r.origin.Tasks) == 0 {
+		return
+	}
+	isGone := func(step wayStep) bool { return slices.Contains(places, step.At) }
+	r.tasks.mu.Lock()
+	defer r.tasks.mu.Unlock()
+	for _, t := range r.tasks.byHandle {
+		if !slices.Contains(r.origin.Tasks, t.Task) {
+			continue
+		}
+		for name, s := range t.sources {
+			if strings.HasSuffix(name, unbound) && slices.ContainsFunc(s.view.way, isGone) {
+				s.view.way = nil
+			}
 		}
 	}
 }
 
 // checkChangedPlaces fails a task at its end if such changes are no longer at their paths.
 func (r *request) checkChangedPlaces(token uint64) error {
-	var changed []*view
+	changed := map[*view][]wayStep{}
 	err := r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		for _, s := range t.sources {
 			if _, found := t.changedBelow.Load(s.attr.Node); found && s.view != nil {
-				changed = append(changed, s.view)
+				changed[s.view] = slices.Clone(s.view.way)
 			}
 		}
 		return nil
 	})
-	for _, v := range changed {
-		way := slices.Clone(v.way)
+	for v, way := range changed {
 		for i := range way {
 			way[i].IsPinned = false // It is too late to bar the changes.
 		}

@@ -39,6 +39,7 @@ type item struct {
 	detail string   // A snapshot's name, or a link's target.
 	dir    *os.File // Of one that is pinned or live.
 	inner  []*item  // Those for which this is the nearest item above.
+	merged []*item  // Like inner, for the live ones in a live one. They need no binds.
 }
 
 // mount is a realmfs mount in which some directory is named.
@@ -149,7 +150,9 @@ func nest(point string, items []*item) (*item, error) {
 		switch outer := top.nearest(it.path); {
 		case outer.path == it.path && (outer.kind != it.kind || outer.detail != it.detail):
 			return nil, fmt.Errorf("%q is named twice, in different ways", it.path)
-		case outer.path == it.path, outer.kind == live && it.kind == live:
+		case outer.path == it.path:
+		case outer.kind == live && it.kind == live:
+			outer.merged = append(outer.merged, it)
 		default:
 			outer.inner = append(outer.inner, it)
 		}
@@ -219,6 +222,11 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 	source, err = m.task.NewView(it.dir, m.point, it.path, backing)
 	if err == nil && it.kind == live { // From here on the mount checks that.
 		err = checkLeadsTo(it.path, it.dir)
+	}
+	for _, inner := range it.merged {
+		if err == nil {
+			_, err = m.task.NewView(inner.dir, m.point, inner.path, control.Backing{Live: true, Pinned: source})
+		}
 	}
 	for _, inner := range it.inner {
 		entry := control.ViewEntry{Path: []byte(relative(inner.path, it.path)), Here: inner.dir != nil}

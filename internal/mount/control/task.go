@@ -20,8 +20,10 @@ var taskOperations = []operation{opUnwatch, opBeginTask, opPin, opNewView, opAdd
 
 // Backing says what a view shows under the names that have not been added to it. The zero value refuses them.
 type Backing struct {
-	Live   bool   `json:",omitzero"` // The live directory on which the call is made.
-	Pinned string `json:",omitzero"` // A result of Pin.
+	Live bool `json:",omitzero"` // The live directory on which the call is made.
+	// Pinned is a result of Pin. With Live, it is the live view that already shows the directory. The
+	// new one is then not for binding, and only has the directory's path checked at the task's end.
+	Pinned string `json:",omitzero"`
 }
 
 // Coverable ends the name of a live view over which the task may bind the real directory, since the mount knows its processes.

@@ -171,3 +171,44 @@ func TestATaskFailsThatWritesByItsWorkingDirectoryInAReplacedPinnedShot(t *testi
 			[[ $said == *"was moved"* ]]`)
 	}})
 }
+
+func TestATaskFailsWhoseFrameIsInAReplacedDirectoryInsideALiveOne(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	replaced := func(name string, inner func(shot string) []string) scenario {
+		return scenario{name, func(t *testing.T, d dirs) {
+			labtest.Shell(t, d.a, "mkdir -p shot/assets shot/render other; printf old >shot/render/log")
+			start := func(first string) *pinnedShell {
+				task := startPinned(t, append(inner(d.a+"/shot"), "--live", d.a)...)
+				task.do("cd "+d.a+"; "+first, "")
+				return task
+			}
+			late, early := start("exec 3>shot/render/late"), start("echo pixels >shot/render/early")
+			reader, neighbour := start("cat shot/render/log >/dev/null"), start("echo pixels >other/frame")
+			start("echo pixels >shot/render/frame").finish(0, "")
+			labtest.Shell(t, d.b, "mv shot v1; mkdir -p shot/render")
+			late.do("echo pixels >&3", "")
+			late.finish(125, "was moved")
+			early.finish(125, "was moved")
+			reader.finish(0, "")
+			neighbour.do("mv other/frame other/done", "")
+			neighbour.finish(0, "")
+		}}
+	}
+	own := scenario{"own", func(t *testing.T, d dirs) {
+		for _, script := range []string{"rm -r shot/render; mkdir shot/render", "mv shot/render shot/v1; mkdir shot/render",
+			"mv shot old; mkdir -p shot/render", "rm shot/render/*; mkdir new; mv -T new shot/render"} {
+			labtest.Shell(t, d.a, "mkdir -p shot/render")
+			task := startPinned(t, "--live", d.a, "--live", d.a+"/shot/render")
+			task.do("cd "+d.a+" && echo >shot/render/test && "+script+" && echo >shot/render/frame && printf done", "done")
+			task.finish(0, "")
+		}
+	}}
+	all := []scenario{
+		replaced("between", func(shot string) []string { return []string{shot + "/assets"} }),
+		replaced("nested", func(shot string) []string { return []string{"--live", shot + "/render"} }),
+		own,
+	}
+	t.Run("host", func(t *testing.T) { playAll(t, all...) })
+	t.Run("container", func(t *testing.T) { playInContainers(t, all...) })
+}
