@@ -912,3 +912,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A snapshot waits for its mount's write to a shard that holds nothing of it](bug-check5-snapshot-waits-for-a-write-on-another-shard.md) | Open |
 | [A sent snapshot was recorded as another shot's](bug-lib5-sent-snapshot-gets-another-shots-origin.md) | Fixed |
 | [`sync` failed where a directory took the place of an unfinished file](bug-lib5-sync-fails-where-an-unfinished-file-changes-type.md) | Fixed |
+| [A valid rename gives EINVAL after another mount has moved a directory above the working one](bug-check5-rename-gives-einval-after-a-remote-move.md) | Open |
