@@ -19,6 +19,6 @@ inotify tells anybody of a last close, but does so after `umount -f` too, and no
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` failed with the first fix.
 
 **Attack** This is about the first fix. It was found by attacking the fix named above. A second reader found that the reference [could be to another file system](bug-mount-acts-on-another-mount-at-its-directory.md).
-Its tests pass on Linux 6.1. SIGTERM in place of the unmount left the file finished in 20 of 20 tries, though by the code nothing waits for the release then.
+Its tests pass on Linux 6.1. SIGTERM in place of the unmount left the file finished in 20 of 20 tries, though nothing waited for the release then. [Now the mount does](bug-stopping-mount-finishes-a-cut-file.md).
 While a user's mount held its copy, another file system ended at once when it was unmounted. After a mixed load the mount could be unmounted, its process had ended 3 s later, and no descriptor had leaked.
 By Linux's code, as remembered, what is mounted inside this mount stays alive with the copy. That was not tried.

@@ -11,6 +11,12 @@
 
 **Fix** The files that are being written when `Client.Close` begins keep their marks, so the session's end abandons them (`leaveUnfinishedLocked`).
 
-**Cost** A whole file that is closed during a mount's last 5 s stays unfinished too. Before, that depended on how long other files took.
+That was not enough. The mount fails the writes that wait before it closes its client, and the release of a blocked `dd` came in between in 2 of 22 runs, or 4 of 4 with a sleep there.
+So the mount ignores releases from before it fails any write (`beginStopping`). Then all 50 runs were right, and all 10 with the sleep.
 
-**Test** `TestAFileThatAStoppingClientCutsOffStaysUnfinished` and `TestAFileWhoseWriterDiesAsItsClientStopsStaysUnfinished` in client. Both fail without the fix. The case above was repeated on real processes, before and after.
+A whole file was then left unfinished in 1 of 75 runs in which SIGTERM followed its `close` at once, on busy cores. That race with the RELEASE is [older](bug-mount-unmount-leaves-closed-file-unfinished.md),
+and had grown a little. So the mount first serves on until nothing is open, for 250 ms at most. A release that takes longer still gives that false alarm.
+
+**Cost** A mount with open files takes 250 ms longer to stop. A whole file that is closed after that stays unfinished too. Before, that depended on how long other files took.
+
+**Test** `TestAFileThatAStoppingClientCutsOffStaysUnfinished` and `TestAFileWhoseWriterDiesAsItsClientStopsStaysUnfinished` in client, and `TestAStoppingMountFinishesAFileOnlyBeforeItFailsWrites` in internal/mount. Each fails without the fix. The case above was repeated on real processes, before and after.

@@ -94,6 +94,9 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		f.ownOpens.release(in.Fh)
 		return
 	}
+	if f.stopping.Load() { // The mount may have failed a write of this program. The session's end leaves its file unfinished.
+		return
+	}
 	n := f.table.Node(in.NodeId)
 	mappable := n.pages.Release(in.Fh).Mappable
 	if mappable {

@@ -123,6 +123,7 @@ type fileSystem struct {
 	dying     dyingThreads
 	remounts  remounts
 	receivers receivers
+	stopping  atomic.Bool // It is set before ctx ends, if programs may still be using the mount.
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts
@@ -168,9 +169,22 @@ func Run(ctx context.Context, config Config) error {
 		case err := <-unmounted:
 			return err
 		case <-ctx.Done():
-			return f.kernel.Leave()
+			err := f.kernel.Leave()
+			f.beginStopping()
+			return err
 		}
 	}
+}
+
+// lastReleases is how long a mount that is told to stop serves on while files are open.
+const lastReleases = 250 * time.Millisecond
+
+// beginStopping first waits for the releases of files that have just been closed, since close(2) does not.
+func (f *fileSystem) beginStopping() {
+	ctx, cancel := context.WithTimeout(f.ctx, lastReleases)
+	defer cancel()
+	f.self.awaitIdle(ctx)
+	f.stopping.Store(true)
 }
 
 func newLobby(ctx context.Context, dir string, config Config) *lobby {
