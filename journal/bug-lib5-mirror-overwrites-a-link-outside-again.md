@@ -15,3 +15,5 @@
 **Test** `TestOthersAtADestination`, "keep them if the source has links outside too".
 
 **Cost** One more lookup of each changed path, in a transfer that changes such a file. Where the trees are compared whole, a file with several links is copied again for new attributes.
+
+**Its tester** (a model) found that a user then copied a colleague's linked files anew at every run, since their owner never matched. Attributes that the user cannot keep no longer count (`TestSync`, "a user copies another's linked file only once").

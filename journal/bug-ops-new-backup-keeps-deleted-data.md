@@ -16,3 +16,5 @@ and the torture round that kills `backup create` within a second would only ever
 **Test** `TestABackupThatReplacesAllOthersFreesWhatWasJustRemoved` in `internal/lab/sim`.
 
 **Cost** On a farm that keeps removing files, `--keep 1` reads the metadata twice, and takes 5 s or more longer.
+
+**Its tester** (a model) found that the second backup could expire, without a word, one that had been made between the two. The report now names it (`TestABackupThatReplacesAllOthersNamesOneThatWasMadeMeanwhile`).

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -524,5 +526,27 @@ func TestABackupThatReplacesAllOthersFreesWhatWasJustRemoved(t *testing.T) {
 		}
 		must(c.awaitStored(ctx, 1, 0))
 		must(errors.Join(fs.RemoveAll(ctx, "/kept"), c.awaitStored(ctx, 1, 1)))
+	})
+}
+
+func TestABackupThatReplacesAllOthersNamesOneThatWasMadeMeanwhile(t *testing.T) {
+	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+		fs, vault := c.Connect("render").FS(), simdisk.New(DiskCapacity)
+		old, err := c.createBackup(ctx, vault, "/vault", 1)
+		must(err)
+		_, err = fs.Open(ctx, "/scratch", os.O_CREATE|os.O_WRONLY, 0o644) // It awaits trimming for as long as it is open.
+		must(errors.Join(err, fs.RemoveAll(ctx, "/scratch")))
+		var other *backups.Report
+		made := make(chan error)
+		time.AfterFunc(3*time.Second, func() {
+			var err error
+			other, err = c.createBackup(ctx, simdisk.New(DiskCapacity), "/elsewhere", 2)
+			made <- err
+		})
+		report, err := backups.CreateAlone(ctx, c.Net.Node("operator"), Names(c.Metas), backups.Options{Files: vault, To: "/vault"})
+		must(errors.Join(err, <-made))
+		if want := []uint64{old.Number, other.Number}; !slices.Equal(report.Expired, want) {
+			t.Errorf("it says that it has expired %v, not %v", report.Expired, want)
+		}
 	})
 }

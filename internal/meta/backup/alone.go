@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -36,7 +37,8 @@ func CreateAlone(ctx context.Context, network wire.Network, metas []string, opti
 	if err != nil {
 		return nil, fmt.Errorf("backup %d was completed, but may hold data that had just been deleted, and making another failed: %w", first.Number, err)
 	}
-	second.Expired = first.Expired
+	// Another backup may have been made in between. The first is this command's own, which nobody has heard of.
+	second.Expired = slices.DeleteFunc(slices.Concat(first.Expired, second.Expired), func(number uint64) bool { return number == first.Number })
 	return second, nil
 }
 

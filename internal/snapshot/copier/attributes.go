@@ -72,8 +72,7 @@ func (c *Copier) keepAttributes(path string, source, destination *node) error {
 	wanted.Mode &= allowed | ^uint32(groupAndOthers)
 	// Users who were in the group are now among the others, and the other way round. A copy that may be right is left alone.
 	if !grouped && (present.Mode != wanted.Mode || compareGroups(source, destination) == different) {
-		both := wanted.Mode & (wanted.Mode >> 3) & 0o7
-		wanted.Mode = wanted.Mode&^groupAndOthers | both<<3 | both
+		wanted.Mode = forAnyGroup(wanted.Mode)
 	}
 	keep("mode",
 		func() bool { return present.Mode == wanted.Mode || source.kind() == unix.S_IFLNK },
@@ -82,6 +81,12 @@ func (c *Copier) keepAttributes(path string, source, destination *node) error {
 		func() bool { return present.Mtim == wanted.Mtim },
 		func() error { return unix.UtimesNano(destination.path(), []unix.Timespec{wanted.Atim, wanted.Mtim}) })
 	return c.checkSettings(path, destination, settings)
+}
+
+// forAnyGroup leaves the group and the others only the rights that both have.
+func forAnyGroup(mode uint32) uint32 {
+	both := mode & (mode >> 3) & 0o7
+	return mode&^groupAndOthers | both<<3 | both
 }
 
 // setting is an attribute that the destination has accepted.

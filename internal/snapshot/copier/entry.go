@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -124,16 +125,30 @@ func (n *node) hasCapabilities() bool {
 	return err == nil
 }
 
-// looksSame reports whether the old file has the source's size and attributes.
+// looksSame reports whether the old file has the source's size, and its attributes as far as this user can keep them.
 func (e *entry) looksSame() bool {
 	ours, theirs := &e.source.stat, &e.old.stat
-	if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim || ours.Mode != theirs.Mode ||
-		compareOwners(e.source, e.old) != same || compareGroups(e.source, e.old) != same {
+	mode, owned, grouped := ours.Mode, compareOwners(e.source, e.old) == same, compareGroups(e.source, e.old) == same
+	if !owned && os.Geteuid() == 0 || !grouped && mayGiveToGroup(ours.Gid) {
+		return false
+	}
+	if !owned || !grouped { // See keepAttributes.
+		mode &^= privileges
+	}
+	if !grouped {
+		mode = forAnyGroup(mode)
+	}
+	if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim || mode != theirs.Mode {
 		return false
 	}
 	wanted, err := e.source.xattrs()
 	present, otherErr := e.old.xattrs()
 	return err == nil && otherErr == nil && sameXattrs(e.source, e.old, wanted, present)
+}
+
+func mayGiveToGroup(gid uint32) bool {
+	groups, err := os.Getgroups()
+	return err != nil || os.Geteuid() == 0 || slices.Contains(append(groups, os.Getegid()), int(gid))
 }
 
 func (w *walk) sameContents(ctx context.Context, e *entry) (bool, error) {

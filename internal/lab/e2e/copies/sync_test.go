@@ -44,6 +44,7 @@ func TestSync(t *testing.T) {
 		"an unfinished frame is unfinished on the second site":  testUnfinished,
 		"what cannot be copied or kept is reported":             testProblems,
 		"a request that makes no sense changes nothing":         testRefusals,
+		"a user copies another's linked file only once":         testUsersLinkedFile,
 		"a directory can replace an unfinished file":            testDirectoryForUnfinished,
 		"a relative snapshot is not taken for another shot's":   testRelativeSnapshot,
 	} {
@@ -61,6 +62,17 @@ func testDirectoryForUnfinished(t *testing.T, s sites) {
 	syncEqual(t, s.first, s.second)
 	shell(t, s.first, `rm cache; mkdir cache`)
 	syncEqual(t, s.first, s.second, "--delete", "--workers=1") // With more, the directory is sometimes made in time.
+}
+
+func testUsersLinkedFile(t *testing.T, s sites) {
+	shell(t, s.first, `echo plate >plate; chmod 664 plate; ln plate published`)
+	for _, want := range []int{len("plate\n"), 0} {
+		cmd := command(t, s.first, s.second)
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1000, Gid: 1000}}
+		if r := outcome(cmd); r.Bytes != want || r.Checked == 0 { // It cannot keep the owner, and says so.
+			t.Errorf("it gave %+v, where %d bytes were due", r, want)
+		}
+	}
 }
 
 func testRelativeSnapshot(t *testing.T, s sites) {
