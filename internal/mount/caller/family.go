@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// maxStrangers bounds the processes that a Family remembers not to have the file open, each of which takes a descriptor.
+// maxStrangers bounds the processes that a Family remembers without need, each of which takes a descriptor.
 const maxStrangers = 128
 
 // mappersLimit ends the wait for a process that keeps its memory locked, since that may be waiting for this very mount.
@@ -26,6 +26,7 @@ type Family struct {
 	members, strangers map[uint32]*os.Root
 	elders             map[uint32]*os.Root // The first members' ancestors, which may be orphans in their sessions too.
 	sessions           []uint32
+	needed             int // The strangers that were left when others were last forgotten.
 }
 
 // FamilyOf sends no file system a request, and neither do a Family's methods.
@@ -100,11 +101,17 @@ func (f *Family) isMember(p process) bool {
 		f.note(f.members, p.id)
 		return true
 	}
-	if len(f.strangers) >= maxStrangers {
-		maps.DeleteFunc(f.strangers, func(other uint32, dir *os.Root) bool { return !f.isOpenIn(f.dirOf(other)) && dir.Close() == nil })
+	if len(f.strangers) >= f.needed+maxStrangers {
+		maps.DeleteFunc(f.strangers, func(other uint32, dir *os.Root) bool { return !f.mayGetFile(f.dirOf(other)) && dir.Close() == nil })
+		f.needed = len(f.strangers)
 	}
 	f.note(f.strangers, p.id)
 	return false
+}
+
+// mayGetFile reports whether a process may be opening the file, or has it open. In this order, an open that ends meanwhile is seen.
+func (f *Family) mayGetFile(dir Thread) bool {
+	return slices.ContainsFunc(threadsOf(string(dir)), func(t string) bool { return !Thread(t).sleepsElsewhere() }) || f.isOpenIn(dir)
 }
 
 type process struct{ id, parent, session uint32 }
