@@ -902,7 +902,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A directory that left a staging directory under its own name was refused for another shot's pass](bug-fix6-staged-directory-that-keeps-its-name-is-refused.md) | Fixed |
 | [A shot that is moved out of a remade directory is unchecked for all who cannot see that one](bug-fix6-published-shot-is-unchecked-for-others.md) | Open |
 | [On a container's mount, an open for writing can give ESTALE after a `chmod`](bug-fix8-open-goes-stale-after-a-chmod-in-a-container.md) | Open |
-| [After the restore of a drain, `metas remove` and `metas drain` wait in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Open |
 | [After a chown, an append beside a stalled truncation held up its whole directory](bug-appender-locks-the-directory-after-a-chown.md) | Fixed |
 | [After the restore of a drain, `metas remove` and `metas drain` waited in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Fixed |
 | [After a refusal of a term, a walk could use an older answer](bug-walk-uses-an-answer-that-a-refusal-overtook.md) | Fixed |
