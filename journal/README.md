@@ -854,6 +854,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Fixed |
 | [`warm` exited with 0 and left out files whose directory was renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Fixed |
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Partly fixed |
+| [A container's `RWF_APPEND` landed beyond the end, beside a write through another mount of its host](bug-append-is-judged-by-another-mounts-write.md) | Fixed |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Partly fixed |
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [After a reset on a busy host, a new program was refused as the holder of a lost lock](bug-stranger-is-taken-for-a-lock-holder.md) | Fixed |

@@ -84,7 +84,7 @@ func (r *request) hiddenKindsOfWrite(in *fuse.WriteIn) (plain, appends bool) {
 	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() {
 		return false, false
 	}
-	return r.host.KindsOfWrite(inodeNumber(r.node.ID), in.Offset, lookLimit)
+	return r.host.KindsOfWrite(r.shownFile(), in.Offset, lookLimit)
 }
 
 // refuseIfAppend judges a piece at a former end, beyond which another client has left a gap.

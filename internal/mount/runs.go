@@ -145,7 +145,7 @@ func (c *run) startOfPresentCall() (start uint64, found bool) {
 	inode := inodeNumber(c.node.ID)
 	call, found := caller.CurrentWrite(c.thread)
 	if !caller.IsVisible(c.thread) && c.fs.host.ShowsAll() {
-		call, found = c.fs.host.CurrentWrite(inode)
+		call, found = c.fs.host.CurrentWrite(caller.File{Device: c.fs.kernel.Number(), Inode: inode})
 	}
 	c.locked(func() {
 		if found = found && call.Inode == inode; found && call.Appends && !c.endsWithLocked(call) {

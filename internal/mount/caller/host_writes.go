@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +15,8 @@ type hostWrite struct {
 }
 
 // writesTo returns those of some threads' calls that wait in FUSE, for an answer or for the file's lock.
-func writesTo(inode uint64, threads []Thread) (found []hostWrite) {
+// The inode's number is not enough, since the host's other mounts use the same ones.
+func writesTo(file File, threads []Thread) (found []hostWrite) {
 	for _, t := range threads {
 		if !isFUSE(t.read("wchan")) {
 			continue
@@ -30,7 +32,7 @@ func writesTo(inode uint64, threads []Thread) (found []hostWrite) {
 		} else {
 			w.Write, _ = call.asWrite(t.read)
 		}
-		if w.Inode == inode {
+		if w.Inode == file.Inode && t.mayLeadTo(fmt.Sprint("fd/", uint32(call.Descriptor)), file) {
 			found = append(found, w)
 		}
 	}
@@ -40,10 +42,10 @@ func writesTo(inode uint64, threads []Thread) (found []hostWrite) {
 // KindsOfWrite reports whether a thread is waiting in a write or a splice that can have a piece at an offset of a file, and whether
 // one is in an append to it. The kernel lets a file have one write at a time. Like FlushWaiters, this is slow.
 // The limit is for a caller that has yet to fall asleep.
-func (h Host) KindsOfWrite(inode, offset uint64, limit time.Duration) (plain, appends bool) {
+func (h Host) KindsOfWrite(file File, offset uint64, limit time.Duration) (plain, appends bool) {
 	threads := h.possibleCallers()
 	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(reviewPause) {
-		all := writesTo(inode, threads)
+		all := writesTo(file, threads)
 		appends = slices.ContainsFunc(all, func(w hostWrite) bool { return w.appends })
 		plain = slices.ContainsFunc(all, func(w hostWrite) bool {
 			return w.splices || !w.appends && w.Offset <= offset && offset-w.Offset < w.MaxBytes
@@ -56,8 +58,8 @@ func (h Host) KindsOfWrite(inode, offset uint64, limit time.Duration) (plain, ap
 }
 
 // CurrentWrite returns the write that a file has under way, unless several threads could be making it. It is as slow.
-func (h Host) CurrentWrite(inode uint64) (Write, bool) {
-	all := writesTo(inode, h.possibleCallers())
+func (h Host) CurrentWrite(file File) (Write, bool) {
+	all := writesTo(file, h.possibleCallers())
 	if len(all) != 1 || all[0].splices {
 		return Write{}, false
 	}
