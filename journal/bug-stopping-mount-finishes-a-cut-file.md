@@ -20,3 +20,6 @@ and had grown a little. So the mount first serves on until nothing is open, for 
 **Cost** A mount with open files takes 250 ms longer to stop. A whole file that is closed after that stays unfinished too. Before, that depended on how long other files took.
 
 **Test** `TestAFileThatAStoppingClientCutsOffStaysUnfinished` and `TestAFileWhoseWriterDiesAsItsClientStopsStaysUnfinished` in client, and `TestAStoppingMountFinishesAFileOnlyBeforeItFailsWrites` in internal/mount. Each fails without the fix. The case above was repeated on real processes, before and after.
+
+**Its testers** (models) found the gap before the client closes, and then a new one in 8 of 8 stops. The mount was detached before its wait, so a writer whose input had gone closed half a cache, which counted as finished.
+It now detaches afterwards (`TestAStoppingMountLeavesUnfinishedWhatItsDetachCutsOff`).

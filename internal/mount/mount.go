@@ -169,9 +169,8 @@ func Run(ctx context.Context, config Config) error {
 		case err := <-unmounted:
 			return err
 		case <-ctx.Done():
-			err := f.kernel.Leave()
-			f.beginStopping()
-			return err
+			f.beginStopping() // A program whose paths fail may close half a file.
+			return f.kernel.Leave()
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
@@ -81,5 +82,23 @@ func TestABusyMountThatIsToldToStopGivesUpItsSession(t *testing.T) {
 	})
 	if log := read(t, cluster.LogPath(local.Node{Kind: local.Meta})); strings.Contains(log, "session fenced") {
 		t.Error("the session has lasted until it was fenced")
+	}
+}
+
+// The writer gives up when its input goes with the mount, and closes its output with no error.
+func TestAStoppingMountLeavesUnfinishedWhatItsDetachCutsOff(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	pid, _ := cluster.Process(local.Node{Kind: local.Mount})
+	labtest.Shell(t, "/", fmt.Sprintf(`touch %[1]s/part; exec 3>%[1]s/cache; echo half >&3; sync %[1]s/cache
+		kill %[2]d; set +x; while [[ -e %[1]s/part ]]; do :; done; exec 3>&- || true`, cluster.MountPath(0), pid))
+	labtest.Eventually(t, time.Minute, func() error {
+		if hasSession(t, cluster, pid) {
+			return errors.New("the session is still there")
+		}
+		return nil
+	})
+	if unfinished, err := control.Unfinished(cluster.MountPath(1)); err != nil || !unfinished["cache"] {
+		t.Errorf("the unfinished files are %v, %v", unfinished, err)
 	}
 }
