@@ -78,7 +78,7 @@ func (c *Client) attr(n *inode) Attr {
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: version.era + r.Generation, Writing: c.isUnfinished(n), Expires: n.Expiry(),
 		ACL: ACL(r.AccessAcl), version: version,
-		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, WrittenIndex: r.WrittenIndex, removals: Removals{r.Removals, r.RemovedIndex, r.RemovedTime, r.PreviousMtime},
+		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, WrittenIndex: r.WrittenIndex, removals: Removals{r.Removals, r.RemovedIndex, r.RemovedTime, r.PreviousMtime, r.EarlierSize},
 		amendments: Amendments{r.WrittenMtime, r.Patches, r.UnpatchedSize, r.PatchedIndex},
 	}
 	for _, ch := range n.changes {

@@ -107,6 +107,8 @@ type Removals struct {
 	Time  int64  // Of the last removal, if that was of a directory or of another shard's file, and otherwise 0.
 	// Previous is when the last contents under its name were written, however they went, or 0 if that is unknown.
 	Previous int64
+	// EarlierSize is that of the largest finished contents before the last, however they went.
+	EarlierSize uint64
 }
 
 // Removals is zero for a file that got its name before format level 3. ReplacedSize counts those files too.

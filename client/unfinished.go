@@ -143,6 +143,7 @@ type History struct {
 	ReplacedSize       uint64
 	RemovedTime        int64      `json:",omitzero"` // A directory needs it.
 	Previous           int64      `json:",omitzero"`
+	EarlierSize        uint64     `json:",omitzero"`
 	Amendments         Amendments `json:",omitzero"`
 	Unordered          bool       // Its WrittenIndex is to be 0, so that only its mtime places it among other files.
 }
@@ -156,7 +157,7 @@ func (c *Client) SetHistory(ctx context.Context, node Node, history History) err
 	request := &pb.SetAttr{Ino: node.Ino, Owner: requiredOwner(ctx), History: &pb.SetAttr_History{
 		Rewrites: history.Rewrites, Removals: history.Removals, ReplacedSize: history.ReplacedSize, Unordered: history.Unordered,
 		WrittenMtime: history.Amendments.WrittenMtime, Patches: history.Amendments.Patches, UnpatchedSize: history.Amendments.UnpatchedSize,
-		RemovedTime: history.RemovedTime, PreviousMtime: history.Previous,
+		RemovedTime: history.RemovedTime, PreviousMtime: history.Previous, EarlierSize: history.EarlierSize,
 	}}
 	return c.submit(ctx, c.operation(&pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }

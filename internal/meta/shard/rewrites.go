@@ -25,6 +25,9 @@ func (u *update) countRewrite(file, replaced *pb.Inode, dates bool) {
 	if file.PreviousMtime = previousAfter(replaced); !dates {
 		file.PreviousMtime = 0
 	}
+	if u.level() >= level.Three {
+		file.EarlierSize = earlierAfter(replaced)
+	}
 	switch {
 	case replaced.Size == 0: // It was a placeholder, or its truncation has been counted.
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites, replaced.ReplacedSize
@@ -41,6 +44,14 @@ func previousAfter(file *pb.Inode) int64 {
 		return file.PreviousMtime
 	}
 	return cmp.Or(file.WrittenMtime, file.Mtime)
+}
+
+// earlierAfter returns Inode.earlier_size for what takes a file's place.
+func earlierAfter(file *pb.Inode) uint64 {
+	if file.Size == 0 {
+		return file.EarlierSize
+	}
+	return max(file.EarlierSize, file.ReplacedSize)
 }
 
 // noteWriting places a change in the order of the shard's files. An amendment leaves its file where it was.
@@ -103,7 +114,10 @@ func vacancyOf(file *pb.Inode) *pb.Vacancy {
 	if file.GetMode()&syscall.S_IFMT != syscall.S_IFREG || file.Size == 0 && file.Rewrites+file.Removals == 0 {
 		return nil
 	}
-	vacancy := &pb.Vacancy{Ino: file.Ino, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex, PreviousMtime: previousAfter(file)}
+	vacancy := &pb.Vacancy{
+		Ino: file.Ino, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex,
+		PreviousMtime: previousAfter(file), EarlierSize: earlierAfter(file),
+	}
 	if file.Size == 0 { // It was a placeholder, or its truncation has been counted.
 		vacancy.Removals, vacancy.Size = vacancy.Removals-1, file.ReplacedSize
 	} else if file.Abandoned {
@@ -141,17 +155,24 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 		}
 		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
 			file.Removals, file.RemovedIndex, file.RemovedTime = vacancy.Removals, vacancy.Index, vacancy.Time
-			if file.Rewrites == 0 {
-				file.ReplacedSize, file.PreviousMtime = vacancy.Size, vacancy.PreviousMtime
-			}
+			takePredecessor(file, vacancy)
 		}
+	}
+}
+
+// takePredecessor tells an inode what last had its new name. Contents that it has replaced itself count as later.
+func takePredecessor(inode *pb.Inode, vacancy *pb.Vacancy) {
+	if inode.Rewrites == 0 {
+		inode.ReplacedSize, inode.PreviousMtime, inode.EarlierSize = vacancy.Size, vacancy.PreviousMtime, vacancy.EarlierSize
+	} else {
+		inode.EarlierSize = max(inode.EarlierSize, vacancy.Size, vacancy.EarlierSize)
 	}
 }
 
 // setHistory gives a copy the counts of its original, unless they are nil.
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
-		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
+		file.Rewrites, file.Removals, file.ReplacedSize, file.EarlierSize = history.Rewrites, history.Removals, history.ReplacedSize, history.EarlierSize
 		file.RemovedTime, file.PreviousMtime, file.UnpatchedSize = history.RemovedTime, history.PreviousMtime, history.UnpatchedSize
 		file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
 		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {

@@ -73,7 +73,7 @@ func (v *remoteView) counts(ino realm.Ino) (*pb.Inode, error) {
 	file, err := v.Inode(ino)
 	return &pb.Inode{
 		Mode: file.GetMode(), Size: file.GetSize(), Abandoned: file.GetAbandoned(),
-		Mtime: file.GetMtime(), WrittenMtime: file.GetWrittenMtime(), PreviousMtime: file.GetPreviousMtime(),
+		Mtime: file.GetMtime(), WrittenMtime: file.GetWrittenMtime(), PreviousMtime: file.GetPreviousMtime(), EarlierSize: file.GetEarlierSize(),
 		Rewrites: file.GetRewrites(), ReplacedSize: file.GetReplacedSize(), Removals: file.GetRemovals(), RemovedTime: file.GetRemovedTime(),
 	}, err
 }
@@ -119,13 +119,13 @@ func (l *leader) vacancy(ctx context.Context, request *pb.VacancyRequest) (*pb.V
 	return vacancy, nil
 }
 
-// vacancyOfDir counts a directory's removal only if that has held a file, and gives it the size of the largest.
+// vacancyOfDir counts a directory's removal only if that has held a file, and gives it the size of the largest that it ever held.
 func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
-	vacancy := &pb.Vacancy{Ino: dir.Ino, Removals: dir.Removals, OwnRemovals: dir.Removals}
+	vacancy := &pb.Vacancy{Ino: dir.Ino, Removals: dir.Removals, OwnRemovals: dir.Removals, EarlierSize: max(dir.EarlierSize, dir.ReplacedSize)}
 	seen := 0
 	for _, value := range kv.Under(state, m.keys.vacancies.Uint(dir.Ino)) {
 		if inner := kv.Decode[pb.Vacancy](value); inner.Removals > 0 {
-			vacancy.Removals, vacancy.Size = dir.Removals+1, max(vacancy.Size, inner.Size)
+			vacancy.Removals, vacancy.Size = dir.Removals+1, max(vacancy.Size, inner.Size, inner.EarlierSize)
 			vacancy.PreviousMtime = max(vacancy.PreviousMtime, inner.PreviousMtime)
 		}
 		if seen++; seen == maxVacanciesSeen {
@@ -134,7 +134,7 @@ func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
 		}
 	}
 	if vacancy.Removals == dir.Removals {
-		vacancy.Size = dir.ReplacedSize
+		vacancy.Size, vacancy.EarlierSize, vacancy.PreviousMtime = dir.ReplacedSize, dir.EarlierSize, dir.PreviousMtime
 	}
 	vacancy.MovedOut = m.wasVacated(state, dir)
 	vacancy.Forerunners = forerunnersLeftBy(m.records.Read(state), dir, vacancy.MovedOut)
@@ -147,9 +147,7 @@ func follow(inode *pb.Inode, vacancy *pb.Vacancy) {
 		return
 	}
 	inode.Removals, inode.RemovedIndex, inode.RemovedTime = vacancy.Removals, 0, vacancy.Time
-	if inode.Rewrites == 0 {
-		inode.ReplacedSize, inode.PreviousMtime = vacancy.Size, vacancy.PreviousMtime
-	}
+	takePredecessor(inode, vacancy)
 }
 
 // dropVacancy keeps a name that a rollback gives to a directory from handing on what an earlier one has left.

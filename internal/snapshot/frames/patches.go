@@ -31,8 +31,7 @@ func PatchedLast(frames []Entry) []bool {
 	}
 	usual := sizesOf(kept)
 	for i, e := range frames {
-		e.ReplacedSize = e.Amendments.UnpatchedSize
-		mended := patches(e) == patches(completed)+1 && len(frames) <= 2*len(kept) && usual.suggestMending(&member{Entry: e})
+		mended := patches(e) == patches(completed)+1 && len(frames) <= 2*len(kept) && usual.suggestMending(e.Amendments.UnpatchedSize, e.Size)
 		late[i] = late[i] && !mended
 	}
 	return late

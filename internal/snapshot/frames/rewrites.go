@@ -52,6 +52,7 @@ func (s *survey) countingDirs(t take) take {
 			if l == nil { // The snapshot was grafted below it.
 				break
 			}
+			m.Removals.EarlierSize = max(m.Removals.EarlierSize, l.self.Removals.EarlierSize, l.self.ReplacedSize)
 			if m.Removals.Count += l.self.Removals.Count; l.self.Removals.Time > m.Removals.Time {
 				m.Removals.Time, m.Removals.Previous, m.ReplacedSize = l.self.Removals.Time, l.self.Removals.Previous, l.self.ReplacedSize
 			}
@@ -119,16 +120,20 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 	}
 	completed := slices.MaxFunc(kept, byAge)
 	late := slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return byWriting(m, completed) < 0 || !replaced(m) })
-	usual := sizesOf(kept)
+	// Crashes cut few frames, and a few that are left say little about the sizes of the rest.
+	usual, fewLate := sizesOf(kept), len(late) <= len(kept)
 	for _, m := range slices.SortedFunc(slices.Values(late), byAge) {
-		// Crashes cut few frames, and a few that are left say little about the sizes of the rest.
-		mended := m.Rewrites > 0 && m.ReplacedSize == 0 || len(late) <= len(kept) && usual.suggestMending(m)
+		mended := m.Rewrites > 0 && m.ReplacedSize == 0 || fewLate && usual.suggestMending(m.ReplacedSize, m.Size)
 		// A snapshot that has the replaced frame tells better than its size whether it was whole.
 		if i := slices.IndexFunc(earlier, m.hasPredecessorIn); i >= 0 {
 			var err error
 			if mended, err = s.wasFaulty(earlier[i], m.number); err != nil {
 				return nil, err
 			}
+		}
+		// One that is further ahead may have been whole before it was damaged. Then it was a second take that crashed.
+		if before := m.Removals.EarlierSize; m.Rewrites > fewest+1 && before > 0 {
+			mended = mended && fewLate && usual.suggestMending(before, m.Size)
 		}
 		if !mended { // The sequence was complete only after the frames that were mended before this one.
 			return numbers(late, func(other *member) bool { return byWriting(other, m) >= 0 }), nil
@@ -199,7 +204,7 @@ func sizesOf(frames []*member) sizes {
 
 // suggestMending reports whether a frame was too small for these sizes, as when a task crashes, and now fits them.
 // A frame of a fade is small both times, and a final frame among previews is too large.
-func (s sizes) suggestMending(m *member) bool {
+func (s sizes) suggestMending(before, now uint64) bool {
 	whole := s.least - min(2*(s.most-s.least), s.least/4)
-	return m.ReplacedSize < whole && m.Size > (m.ReplacedSize+whole)/2 && m.Size <= s.most+s.most/4
+	return before < whole && now > (before+whole)/2 && now <= s.most+s.most/4
 }

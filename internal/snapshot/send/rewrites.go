@@ -144,7 +144,7 @@ func historyOf(e frames.Entry) client.History {
 		return client.History{Amendments: e.Amendments}
 	}
 	return client.History{
-		Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize,
+		Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize, EarlierSize: e.Removals.EarlierSize,
 		RemovedTime: e.Removals.Time, Previous: e.Removals.Previous, Amendments: e.Amendments,
 	}
 }

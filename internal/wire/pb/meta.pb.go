@@ -3610,6 +3610,7 @@ type Vacancy struct {
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
 	WrittenIndex  uint64                 `protobuf:"varint,6,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	PreviousMtime int64                  `protobuf:"varint,765,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // For the next file.
+	EarlierSize   uint64                 `protobuf:"varint,768,opt,name=earlier_size,json=earlierSize,proto3" json:"earlier_size,omitempty"`       // For the next file.
 	MovedOut      bool                   `protobuf:"varint,767,opt,name=moved_out,json=movedOut,proto3" json:"moved_out,omitempty"`                // It has got another name, or is a directory of which that holds for all that it had.
 	// A shard's own files leave none of these.
 	Time          int64         `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
@@ -3694,6 +3695,13 @@ func (x *Vacancy) GetWrittenIndex() uint64 {
 func (x *Vacancy) GetPreviousMtime() int64 {
 	if x != nil {
 		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *Vacancy) GetEarlierSize() uint64 {
+	if x != nil {
+		return x.EarlierSize
 	}
 	return 0
 }
@@ -6958,7 +6966,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\xdd\x02\n" +
+	"\a_intact\"\x81\x03\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -6966,7 +6974,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bremovals\x18\x04 \x01(\rR\bremovals\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12#\n" +
 	"\rwritten_index\x18\x06 \x01(\x04R\fwrittenIndex\x12&\n" +
-	"\x0eprevious_mtime\x18\xfd\x05 \x01(\x03R\rpreviousMtime\x12\x1c\n" +
+	"\x0eprevious_mtime\x18\xfd\x05 \x01(\x03R\rpreviousMtime\x12\"\n" +
+	"\fearlier_size\x18\x80\x06 \x01(\x04R\vearlierSize\x12\x1c\n" +
 	"\tmoved_out\x18\xff\x05 \x01(\bR\bmovedOut\x12\x13\n" +
 	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x126\n" +
 	"\vforerunners\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\vforerunners\x12\"\n" +

@@ -5343,6 +5343,7 @@ type SetAttr_History struct {
 	Patches       uint32                 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
 	UnpatchedSize uint64                 `protobuf:"varint,883,opt,name=unpatched_size,json=unpatchedSize,proto3" json:"unpatched_size,omitempty"`
 	PreviousMtime int64                  `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"`
+	EarlierSize   uint64                 `protobuf:"varint,768,opt,name=earlier_size,json=earlierSize,proto3" json:"earlier_size,omitempty"`
 	RemovedTime   int64                  `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"` // Only with it does a directory get the history.
 	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
 	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
@@ -5419,6 +5420,13 @@ func (x *SetAttr_History) GetUnpatchedSize() uint64 {
 func (x *SetAttr_History) GetPreviousMtime() int64 {
 	if x != nil {
 		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetEarlierSize() uint64 {
+	if x != nil {
+		return x.EarlierSize
 	}
 	return 0
 }
@@ -5905,7 +5913,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf0\x06\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\x94\a\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5921,7 +5929,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\xdf\x02\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\x83\x03\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
@@ -5929,6 +5937,7 @@ const file_shard_proto_rawDesc = "" +
 	"\apatches\x18\xf2\x06 \x01(\rR\apatches\x12&\n" +
 	"\x0eunpatched_size\x18\xf3\x06 \x01(\x04R\runpatchedSize\x12&\n" +
 	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12\"\n" +
+	"\fearlier_size\x18\x80\x06 \x01(\x04R\vearlierSize\x12\"\n" +
 	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
 	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +

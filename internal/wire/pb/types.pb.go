@@ -603,6 +603,7 @@ type Inode struct {
 	RemovedIndex  uint64        `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
 	RemovedTime   int64         `protobuf:"varint,762,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`       // By the remover's clock. It is set if the last was a directory, or a file of another shard.
 	PreviousMtime int64         `protobuf:"varint,764,opt,name=previous_mtime,json=previousMtime,proto3" json:"previous_mtime,omitempty"` // When the contents that it has replaced or followed were written, or 0 if that is unknown.
+	EarlierSize   uint64        `protobuf:"varint,768,opt,name=earlier_size,json=earlierSize,proto3" json:"earlier_size,omitempty"`       // From level 3 on: the largest value that replaced_size has had under its name before this one.
 	Forerunners   []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"`                           // Of a directory, from level 3 on.
 	MovedAt       uint64        `protobuf:"varint,767,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`                   // From level 3 on: the position at which a directory was last renamed, or 0.
 	// From level 3 on, for contents that were amended since written_index: their mtime before that. See FileChange.
@@ -877,6 +878,13 @@ func (x *Inode) GetRemovedTime() int64 {
 func (x *Inode) GetPreviousMtime() int64 {
 	if x != nil {
 		return x.PreviousMtime
+	}
+	return 0
+}
+
+func (x *Inode) GetEarlierSize() uint64 {
+	if x != nil {
+		return x.EarlierSize
 	}
 	return 0
 }
@@ -3323,7 +3331,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\f\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb8\f\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3361,7 +3369,8 @@ const file_types_proto_rawDesc = "" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
 	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\"\n" +
 	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12&\n" +
-	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x126\n" +
+	"\x0eprevious_mtime\x18\xfc\x05 \x01(\x03R\rpreviousMtime\x12\"\n" +
+	"\fearlier_size\x18\x80\x06 \x01(\x04R\vearlierSize\x126\n" +
 	"\vforerunners\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\vforerunners\x12\x1a\n" +
 	"\bmoved_at\x18\xff\x05 \x01(\x04R\amovedAt\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12\x19\n" +
