@@ -398,6 +398,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
 | [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | A limit |
 | [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | A limit |
+| [A mount that ends just after a close leaves the file "still being written"](bug-stopping-mount-overtakes-its-last-release.md) | Fixed |
+| [A file that a stopping mount cuts off counts as finished](bug-stopping-mount-finishes-a-cut-file.md) | Fixed |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A recovery rolled a shot back to a snapshot of which a part was lost, and reported the rollback as repeated](bug-recovery-repeats-a-rollback-to-remains.md) | Fixed |
 | [A recovery rolled back a shot again, and took later work out of it, though the shot's own crews had lost nothing](bug-recovery-repeats-a-whole-rollback.md) | Fixed |
@@ -889,7 +891,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A restore advised missing data beside a whole backup](bug-ops-restore-advises-missing-data-beside-a-whole-backup.md) | Fixed |
 | [After a restore, `status` waited for a drain that waited for the operator](bug-ops-restored-drain-blames-the-spare.md) | Fixed |
 | [On a container's mount, a nested task exited with 0 without its frame](bug-fix5-nested-task-exits-0-without-its-frame.md) | Fixed |
-| [A backup keeps what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md) | Open |
+| [`backup create --keep 1` did not free what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md) | Fixed |
 | [A credential cannot be renewed once a subtree has been removed and rolled back](bug-ops-no-renewal-after-a-subtree-is-restored.md) | Open |
 | [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md) | Open |
 | [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Open |
@@ -898,3 +900,11 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A shot that is moved out of a remade directory is unchecked for all who cannot see that one](bug-fix6-published-shot-is-unchecked-for-others.md) | Open |
 | [On a container's mount, an open for writing can give ESTALE after a `chmod`](bug-fix8-open-goes-stale-after-a-chmod-in-a-container.md) | Open |
 | [After the restore of a drain, `metas remove` and `metas drain` wait in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Open |
+| [After a chown, an append beside a stalled truncation held up its whole directory](bug-appender-locks-the-directory-after-a-chown.md) | Fixed |
+| [After the restore of a drain, `metas remove` and `metas drain` waited in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Fixed |
+| [After a refusal of a term, a walk could use an older answer](bug-walk-uses-an-answer-that-a-refusal-overtook.md) | Fixed |
+| [`sync` lost an edit at its destination if the source renamed its directory](bug-lib5-sync-loses-an-edit-in-a-renamed-directory.md) | Fixed |
+| [A mirror overwrote a hard link outside its destination if the source had one outside too](bug-lib5-mirror-overwrites-a-link-outside-again.md) | Fixed |
+| [`pin` ran its command in another directory than its caller's](bug-lib5-pin-runs-in-another-directory.md) | Fixed |
+| [A directory's rename waits for its ancestors' shards](bug-check5-rename-waits-for-an-ancestors-shard.md) | Open |
+| [A snapshot waits for its mount's write to a shard that holds nothing of it](bug-check5-snapshot-waits-for-a-write-on-another-shard.md) | Open |
