@@ -780,6 +780,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A clone that takes a removed shot's name is safe without its pass](bug-clone-in-a-removed-shots-place-forgets-its-pass.md) | Fixed |
 | [A removed closed directory keeps users from any safe snapshot below its successor](bug-fix4-closed-forerunner-refuses-every-new-shot.md) | Fixed |
 | [A forerunner tells which directories a closed one had](bug-fix4-forerunner-tells-names-in-a-closed-directory.md) | Fixed |
+| [Half a second take is safe if tasks have crashed](bug-crashed-tasks-hide-half-a-take.md) | Fixed |
+| [Half a second take is safe if the old frames were renamed](bug-renamed-frames-hide-half-a-take.md) | Open |
+| [A removed closed directory with subdirectories leaves the shots below its successor unchecked](bug-closed-forerunner-with-subdirectories-refuses-shots.md) | Open |
 | [A first take is mixed if its tasks save twice and one frame ran ahead](bug-denoised-first-take-is-mixed.md) | Open |
 | [A frame's directory that is put back after a trial mixes its take](bug-frame-that-is-put-back-is-mixed.md) | Open |
 | [A whole take is mixed if a crashed task is retried in a new frame directory](bug-retried-frame-directory-mixes-a-whole-take.md) | Open |

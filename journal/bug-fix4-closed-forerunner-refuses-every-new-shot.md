@@ -8,6 +8,6 @@
 
 **Cause** The search for a [forerunner](bug-fix-emptied-pass-is-forgotten.md) gave up at any closed directory.
 
-**Fix** One without subdirectories can have had no shot, and ends the search. If it had some, the shot stays unchecked until `--trust .` is given: any other answer would either tell its names or miss a lost pass.
+**Fix** One without subdirectories can have had no shot, and ends the search. If it had some, the shot [stays unchecked](bug-closed-forerunner-with-subdirectories-refuses-shots.md) until `--trust .` is given: any other answer would either tell its names or miss a lost pass.
 
 **Test** forerunner-rights.sh in internal/lab/e2e/mounts.

@@ -12,6 +12,6 @@
 
 **What failed** Not counting logs, giving a directory that is put aside the size of its largest frame, and passing a take in which each frame is the next after a snapshot's.
 That mended these cases, but its tester (a model) found four ways to have half a second take called safe, so it was undone: a crashed retake, a retry that leaves only a log, old frames kept under other names, and a snapshot with a cut frame.
-Three of those have variants that [are called safe without that change too](bug-user-whole-second-take-stays-mixed.md).
+Their variants without that change have their own files: [crashed tasks](bug-crashed-tasks-hide-half-a-take.md) and [renamed frames](bug-renamed-frames-hide-half-a-take.md).
 
 **Test** internal/lab/e2e/reproducers/testdata/retried-frame-directory-mixes-a-whole-take/run, which is marked.

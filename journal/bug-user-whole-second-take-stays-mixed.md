@@ -32,5 +32,5 @@ In each row the same nodes can write the same bytes at the same times. So any ru
 **A second reader** (a model) did not accept the proof. It shows that intent cannot be known, but not that V9 cannot be kept: the documents call both readings mixed.
 Nor would that refuse every first take of a renderer that saves twice, since `1 1 2 2 3 3 4 4` is another order of saves.
 
-**More cases** An independent tester (a model) had 24 of 378 random spoilt shots called safe. Where no snapshot holds the whole first take, half a second one can pass if its tasks crash and are retried,
-if a snapshot has cut frames, or if the old frames are kept under other names. No test shows these yet. A frame counts as mended by its last predecessor alone, and `followsInFull` trusts any base.
+**More cases** An independent tester (a model) had 24 of 378 random spoilt shots called safe. Those with [crashed tasks](bug-crashed-tasks-hide-half-a-take.md) and with [renamed frames](bug-renamed-frames-hide-half-a-take.md) have their own files.
+Counts that are evened out still pass if the retries were in a later take than the first, or put a directory aside. So does `1 2 3 4 / 1 2`, a snapshot, `3 4 / 1 2`, since `followsInFull` takes the last four saves for a whole take after half a one.

@@ -33,10 +33,7 @@ func (s *survey) mixtureByDirs(t take, earlier []take) (Ranges, error) {
 	for i, then := range earlier {
 		counted[i] = s.countingDirs(then)
 	}
-	if rewritten, err := s.mixtureByCounts(t, counted); len(rewritten) > 0 || err != nil {
-		return rewritten, err
-	}
-	return s.mixtureByRounds(t, counted)
+	return firstMixture(t, counted, s.mixtureByCounts, s.mixtureByRounds, s.mixtureByMends)
 }
 
 // countingDirs returns the take with the history of each frame's own directories in place of the frame's.
@@ -197,10 +194,12 @@ type sizes struct{ least, most uint64 }
 func sizesOf(frames []*member) sizes {
 	all := sizes{frames[0].Size, frames[0].Size}
 	for _, m := range frames {
-		all = sizes{min(all.least, m.Size), max(all.most, m.Size)}
+		all = all.with(m.Size)
 	}
 	return all
 }
+
+func (s sizes) with(size uint64) sizes { return sizes{min(s.least, size), max(s.most, size)} }
 
 // suggestMending reports whether a frame was too small for these sizes, as when a task crashes, and now fits them.
 // A frame of a fade is small both times, and a final frame among previews is too large.

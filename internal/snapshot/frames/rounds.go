@@ -2,6 +2,7 @@ package frames
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -28,6 +29,29 @@ func (*survey) mixtureByRounds(t take, _ []take) (Ranges, error) {
 		return Ranges{}, nil
 	}
 	return numbers(t.frames, late), nil
+}
+
+// mixtureByMends is for a first take that was completed by mending some frames. If all the others have been saved since,
+// the counts are even too. It returns those others.
+func (*survey) mixtureByMends(t take, _ []take) (Ranges, error) {
+	// A copy may count fewer removals than its original, but keeps their sizes.
+	if slices.ContainsFunc(t.frames, func(m *member) bool { return m.predecessors() != 1 || m.Removals.EarlierSize > m.ReplacedSize }) {
+		return Ranges{}, nil
+	}
+	grown := func(m *member) bool { return m.ReplacedSize < m.Size-m.Size/4 }
+	frames := slices.SortedFunc(slices.Values(t.frames), byAge)
+	first := slices.IndexFunc(frames, func(m *member) bool { return !grown(m) })
+	if first <= 0 || slices.ContainsFunc(frames[first:], grown) {
+		return Ranges{}, nil
+	}
+	then := sizes{least: math.MaxUint64}
+	for _, m := range frames[first:] {
+		then = then.with(m.ReplacedSize)
+	}
+	if slices.ContainsFunc(frames[:first], func(m *member) bool { return m.ReplacedSize > 0 && !then.suggestMending(m.ReplacedSize, m.Size) }) {
+		return Ranges{}, nil
+	}
+	return numbers(t.frames, func(m *member) bool { return !grown(m) }), nil
 }
 
 func (t take) oldestTime() int64 {

@@ -102,6 +102,31 @@ func TestSizesExcuseOnlyAMendedFrame(t *testing.T) {
 	}
 }
 
+func TestHalfATakeThatEvensOutMendedFrames(t *testing.T) {
+	for _, test := range []struct {
+		what          string
+		first, second []uint64
+		rewritten     string
+	}{
+		{"a killed task", []uint64{0, 1000, 1010, 1020}, []uint64{1000, 1000, 1010, 1020}, "1-3"},
+		{"three cut frames", []uint64{300, 0, 500, 1020}, []uint64{1000, 1000, 1010, 1020}, "3"},
+		{"a whole take that reaches the cut frame later", []uint64{1000, 300, 1010, 1020}, []uint64{1000, 1000, 1010, 1020}, ""},
+		{"finals after previews", []uint64{300, 310, 320, 330}, []uint64{1000, 1000, 1010, 1020}, ""},
+		{"a fade from black", []uint64{100, 1000, 1010, 1020}, []uint64{140, 1000, 1010, 1020}, ""},
+		{"a noisier take of frames that jump in size", []uint64{1000, 1000, 1100, 1100}, []uint64{1100, 1100, 1210, 1210}, ""},
+	} {
+		var now take
+		for i, size := range test.first {
+			m := &member{reading: reading{number: int64(i)}}
+			m.Stat = Stat{Size: test.second[i], ReplacedSize: size, Rewrites: 1, Mtime: int64(1 + i)}
+			now.frames = append(now.frames, m)
+		}
+		if got, err := new(survey).mixtureByMends(now, nil); err != nil || got.String() != test.rewritten {
+			t.Errorf("%s: got %q, %v, want %q", test.what, got, err, test.rewritten)
+		}
+	}
+}
+
 func TestSince(t *testing.T) {
 	const old = "unfinished | #.exr: too old 3 | #.exr: mixed: 1-2 rewritten since it was complete"
 	for what, options := range map[string]Options{

@@ -28,6 +28,8 @@ var certain = []string{
 	"frame-that-is-put-back-is-mixed",
 	"denoised-first-take-is-mixed",
 	"sync-after-a-rollback-leaves-its-copy-mixed",
+	"renamed-frames-hide-half-a-take",
+	"closed-forerunner-with-subdirectories-refuses-shots",
 	"user-whole-second-take-stays-mixed",
 }
 

@@ -1,0 +1,56 @@
+# Tasks that crash and are tried again complete a first take, and hide no part of a second. No snapshot has a whole take.
+base64 -d >"$T/frame.png" <<<iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==
+# play SHOT STEP... takes steps such as "clear,save:2", which has what a task does and its frame.
+play() {
+  local step action dir frame
+  for step in "${@:2}"; do
+    dir=$1/000${step#*:} frame=$1/000${step#*:}/beauty.png
+    [[ $1 != flat* ]] || dir=$1 frame=$1/beauty.${step#*:}.png
+    mkdir -p "$dir"
+    for action in $(tr , ' ' <<<"${step%:*}"); do
+      case $action in
+      save) cp "$T/frame.png" "$frame" ;;
+      cut) head -c 20 "$T/frame.png" >"$frame" ;;
+      die) bash -c 'exec 3>"$0"; printf "\x89PNG" >&3; kill -9 $$' "$frame" || true ;;
+      log) echo begun >"$dir/render.log" ;;
+      remove) rm -f "$frame" ;;
+      clear) rm -r "$dir" && mkdir "$dir" ;;
+      snap) mkdir "$1/.snap/scheduled" ;;
+      esac
+    done
+  done
+}
+# judged VERDICT LAYOUT STEP... plays a new shot, and checks it and its copy.
+judged() {
+  local shot=$2${BASH_LINENO[0]} top report
+  play "$shot" "${@:3}"
+  realmfs snapshot create "$shot" look --when-complete --mixed --timeout 1m
+  realmfs sync "$shot" "$shot.copy"
+  realmfs snapshot create "$shot.copy" look --when-complete --mixed --timeout 1m
+  for top in "$shot" "$shot.copy"; do
+    report=$(realmfs snapshot frames "$top" look --json 2>&1) || true
+    [[ $report == *"\"verdict\": \"$1\""* ]] || { echo "$top is not $1: $report"; false; }
+  done
+}
+cd "$A"
+realmfs snapshot range . 1-4
+
+judged safe flat save:{1,2,3} cut,cut,die,save:4
+judged safe flat save:{1,2,3} remove,{cut,die,cut,save}:4
+judged safe dirs log,save:{1,2,3} clear,log,{die,cut,save}:4
+judged safe dirs log,save:{1,2,3} log,cut,log,cut,clear,log,save:4
+judged safe flat save:{1,2,3,4} save:{1,2,3} die,save:4
+judged safe flat save:{1,2,3,4} remove,{die,save}:1 remove,save:{2,3,4}
+judged safe dirs save:{1,2,3,4} clear,save:{1,2,3} clear,{die,save}:4
+
+judged mixed flat save:{1,2,3,4} die,save:{1,2,3}
+judged mixed flat save:{1,2,3,4} cut,cut,save:1
+judged mixed flat save:{1,2,3,4} remove,{cut,save}:1
+judged mixed flat save:{1,2,3,4} cut,snap,save:1
+judged mixed dirs log,save:{1,2,3,4} die,clear,log,save:1
+judged mixed dirs log,save:{1,2,3,4} clear,log,{die,save}:1
+
+# Half a take evens out the counts.
+judged mixed flat save:{1,2,3} cut,snap,save:4 save:{1,2,3}
+judged mixed dirs save:{1,2,3} die,clear,save:4 clear,save:{1,2,3}
+judged mixed dirs clear,save:{1,2,1,2,3,4} clear,clear,save:{3,4}
