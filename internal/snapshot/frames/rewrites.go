@@ -33,7 +33,10 @@ func (s *survey) mixtureByDirs(t take, earlier []take) (Ranges, error) {
 	for i, then := range earlier {
 		counted[i] = s.countingDirs(then)
 	}
-	return firstMixture(t, counted, s.mixtureByCounts, s.mixtureByRounds, s.mixtureByMends)
+	if rewritten, err := s.mixtureByCounts(t, counted); len(rewritten) > 0 || err != nil {
+		return rewritten, err
+	}
+	return s.mixtureByRounds(t, counted)
 }
 
 // countingDirs returns the take with the history of each frame's own directories in place of the frame's.

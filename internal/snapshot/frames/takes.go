@@ -144,11 +144,7 @@ func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges
 	if known || !complete {
 		return Ranges{}, nil
 	}
-	return firstMixture(t, earlier, s.mixtureByCounts, s.mixtureByRounds, s.mixtureByMends, s.mixtureByPatches, s.mixtureByDirs)
-}
-
-func firstMixture(t take, earlier []take, rules ...func(take, []take) (Ranges, error)) (Ranges, error) {
-	for _, mixture := range rules {
+	for _, mixture := range []func(take, []take) (Ranges, error){s.mixtureByCounts, s.mixtureByRounds, s.mixtureByMends, s.mixtureByPatches, s.mixtureByDirs} {
 		if rewritten, err := mixture(t, earlier); len(rewritten) > 0 || err != nil {
 			return rewritten, err
 		}

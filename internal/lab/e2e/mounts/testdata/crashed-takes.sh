@@ -52,5 +52,5 @@ judged mixed dirs log,save:{1,2,3,4} clear,log,{die,save}:1
 
 # Half a take evens out the counts.
 judged mixed flat save:{1,2,3} cut,snap,save:4 save:{1,2,3}
-judged mixed dirs save:{1,2,3} die,clear,save:4 clear,save:{1,2,3}
+judged mixed dirs save:{1,2,3} die,save:4 save:{1,2,3}
 judged mixed dirs clear,save:{1,2,1,2,3,4} clear,clear,save:{3,4}
