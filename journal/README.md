@@ -859,6 +859,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Partly fixed |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Partly fixed |
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
+| [After a reset on a busy host, a new program was refused as the holder of a lost lock](bug-stranger-is-taken-for-a-lock-holder.md) | Fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Partly fixed |
 | [A task that read in its renamed live directory unmounted what others had there](bug-connector-displaced-task-unmounts-for-everybody.md) | Fixed |
 | [On a container's mount, a bystander made reads fail in a removed directory](bug-connector-bystander-fails-reads-in-a-removed-directory.md) | Partly fixed |
@@ -904,7 +905,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A directory that left a staging directory under its own name was refused for another shot's pass](bug-fix6-staged-directory-that-keeps-its-name-is-refused.md) | Fixed |
 | [A shot that is moved out of a remade directory is unchecked for all who cannot see that one](bug-fix6-published-shot-is-unchecked-for-others.md) | Open |
 | [On a container's mount, an open for writing can give ESTALE after a `chmod`](bug-fix8-open-goes-stale-after-a-chmod-in-a-container.md) | Open |
-| [After the restore of a drain, `metas remove` and `metas drain` wait in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Open |
 | [After a chown, an append beside a stalled truncation held up its whole directory](bug-appender-locks-the-directory-after-a-chown.md) | Fixed |
 | [After the restore of a drain, `metas remove` and `metas drain` waited in silence](bug-fix9-metas-remove-hangs-after-a-restored-drain.md) | Fixed |
 | [After a refusal of a term, a walk could use an older answer](bug-walk-uses-an-answer-that-a-refusal-overtook.md) | Fixed |
@@ -916,3 +916,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A sent snapshot was recorded as another shot's](bug-lib5-sent-snapshot-gets-another-shots-origin.md) | Fixed |
 | [`sync` failed where a directory took the place of an unfinished file](bug-lib5-sync-fails-where-an-unfinished-file-changes-type.md) | Fixed |
 | [A valid rename gives EINVAL after another mount has moved a directory above the working one](bug-check5-rename-gives-einval-after-a-remote-move.md) | Open |
+| [After a code has narrowed, `status` never calls its dead stores replaced](bug-check5-dead-stores-are-never-called-replaced.md) | Open |
