@@ -3,17 +3,23 @@ package wire
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // One broken link can hide a leader from a machine that reaches the rest of the
 // crew. No election will mend that, and its clients would be fenced. So a caller
 // that has long had no answer goes through another member, until the link is back.
+//
+// A meta may be cut off from all of another crew. Commits across the two would be stuck, and their
+// clients fenced, since every group has a leader. So a meta also goes through the timeline's crew.
 
 const (
 	relayMethod = 3
@@ -39,8 +45,9 @@ type RelayMeter interface {
 	Transfer(to credential.Holder, origin []byte, inner Request, end func()) error
 }
 
-// ServeRelay makes the router's node pass calls on to the other meta nodes.
+// ServeRelay makes the router's node pass calls on to the other meta nodes, and lets its own go through the timeline's crew.
 func (r *Router) ServeRelay() {
+	r.relays.Store(true)
 	r.Node.handlers[relayMethod] = func(ctx context.Context, call Request) Reply {
 		inner, err := decodeWeighed[pb.Relayed](ctx, call, timelineWork+time.Duration(len(call.Message))*relayedByteWork)
 		if err != nil {
@@ -134,6 +141,20 @@ func (r *Router) needsDetour(from *route) bool {
 	defer r.mu.Unlock()
 	since, limit := r.troubles[from.group].since, relayAfter+r.busyGap()
 	return !since.IsZero() && time.Since(since) >= limit && time.Since(r.contacts[from.address].heard) >= limit
+}
+
+// bridge returns a member of the timeline's crew through which a meta should look for another crew's leader, or "".
+// One will do, since the next search draws again.
+func (r *Router) bridge(from *route) string {
+	known := r.Cluster()
+	crew := roster.CrewOf(known, realm.Timeline)
+	if !r.relays.Load() || crew == nil || crew == roster.CrewOf(known, from.group) || !r.needsDetour(from) {
+		return ""
+	}
+	if via := crew.Seats[rand.IntN(len(crew.Seats))].Address; via != from.via {
+		return via
+	}
+	return ""
 }
 
 // tryDirect ends a detour that is no longer needed. It needs mu held.

@@ -31,6 +31,7 @@ type Router struct {
 	roster atomic.Pointer[pb.Cluster]
 
 	outwaits atomic.Bool // See OutwaitStrangers.
+	relays   atomic.Bool // It is a meta's. See ServeRelay.
 
 	mu       sync.Mutex
 	troubles map[realm.Shard]trouble
@@ -222,7 +223,8 @@ func (r *Router) search(ctx context.Context, from *route) {
 	r.mu.Unlock()
 	var probes sync.WaitGroup
 	probes.Go(func() { r.gossip(ctx, from.group) })
-	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), from.group)) {
+	members := roster.Addresses(roster.CrewOf(r.Cluster(), from.group))
+	for _, address := range members {
 		if address != from.address {
 			probes.Go(func() {
 				// Only a member that has answered can pass calls on.
@@ -232,6 +234,16 @@ func (r *Router) search(ctx context.Context, from *route) {
 				} else if Is(err, pb.Failure_NOT_LEADER) && address != from.via && r.needsDetour(from) &&
 					r.askLeads(ctx, from.group, from.address, address, 0) == nil {
 					r.replace(from, from.address, address)
+					cancel()
+				}
+			})
+		}
+	}
+	if via := r.bridge(from); via != "" {
+		for _, address := range members {
+			probes.Go(func() {
+				if r.askLeads(ctx, from.group, address, via, 0) == nil {
+					r.replace(from, address, via)
 					cancel()
 				}
 			})
