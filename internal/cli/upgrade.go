@@ -10,7 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/meta/backup"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 type upgradeFlags struct {
@@ -51,7 +53,14 @@ With --mounts it also raises the mount floor, once no mount runs the old release
 cluster then refuses such mounts for good, so first update the images of your nodes.`,
 		Args: cobra.NoArgs,
 		RunE: flags.run(func(ctx context.Context, network wire.Network, target admin.Target) (*admin.UpgradeReport, error) {
-			return admin.FinishUpgrade(ctx, network, target, mounts)
+			report, err := admin.FinishUpgrade(ctx, network, target, mounts)
+			if err != nil {
+				return nil, err
+			}
+			if err := backup.AwaitLevels(ctx, network, target.Metas, &pb.Levels{Servers: int32(report.Level), Mounts: int32(report.MountFloor)}); err != nil {
+				return nil, fmt.Errorf("the upgrade is finished, but a restore or a forced recovery could undo that: %w; once they are up, run this again", err)
+			}
+			return report, nil
 		}),
 	}
 	finish.Flags().BoolVar(&mounts, "mounts", false, "also refuse mounts of the old release from now on")

@@ -14,7 +14,7 @@ import (
 // askToJoin lets a removed store join as a new one if it has data that was given up. An operator
 // removes a dead store after giving up what it alone had, and that data is repaired if it turns up after all.
 func (s *store) askToJoin(ctx context.Context, request *pb.JoinRequest) (*pb.JoinReply, error) {
-	reply, refusal := wire.Join.Ask(ctx, s.router, realm.Timeline, request)
+	reply, refusal := s.outwaitOldMetas(ctx, request)
 	if !errors.Is(refusal, syscall.EIDRM) {
 		return reply, refusal
 	}
@@ -25,7 +25,24 @@ func (s *store) askToJoin(ctx context.Context, request *pb.JoinRequest) (*pb.Joi
 	}
 	s.log.Warn("this store was removed, but has data that was given up for lost, and so joins as a new one", "store", request.Id)
 	request.Id = 0
-	return wire.Join.Ask(ctx, s.router, realm.Timeline, request)
+	return s.outwaitOldMetas(ctx, request)
+}
+
+// outwaitOldMetas asks to join. EINVAL means that the leader's release lacks the level in this store's note, which
+// checkLevel has found this one to know. So it is the metas that must be replaced, and the store waits for that.
+func (s *store) outwaitOldMetas(ctx context.Context, request *pb.JoinRequest) (*pb.JoinReply, error) {
+	for tries := 0; ; tries++ {
+		reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, request)
+		if !errors.Is(err, syscall.EINVAL) {
+			return reply, err
+		}
+		if tries%30 == 0 {
+			s.log.Error("the metas run a release below this cluster's level: upgrade them", "refusal", err)
+		}
+		if err := wire.Sleep(ctx, wire.HeartbeatEvery); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (s *store) holdsGivenUp(ctx context.Context, groups []uint32) (bool, error) {

@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,8 +81,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer dir.lock.Close()
 	witness := dir.loadWitness()
-	for {
-		err := runIncarnation(ctx, config, dir, witness)
+	for given := config.Metas; ; {
+		known, err := runIncarnation(ctx, config, dir, witness)
+		if known != nil { // All those that were given may have been replaced, or may come back with an old backup.
+			config.Metas = slices.Concat(known.Metas, slices.DeleteFunc(slices.Clone(given), func(address string) bool { return slices.Contains(known.Metas, address) }))
+		}
 		if errors.Is(err, errSuperseded) || errors.Is(err, errNewEra) || errors.Is(err, engine.ErrIndexDamaged) {
 			config.Log.Warn("starting again", "cause", err)
 			if wire.Sleep(ctx, time.Second) == nil {
@@ -149,7 +153,8 @@ type store struct {
 	questions map[uint32]*turns // By peer: see bases.go.
 }
 
-func runIncarnation(ctx context.Context, config Config, dir *directory, witness *witness) (err error) {
+// runIncarnation also returns the latest roster that it has heard of, if any.
+func runIncarnation(ctx context.Context, config Config, dir *directory, witness *witness) (*pb.Cluster, error) {
 	s := &store{
 		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
 		reads: newTurns(maxReads), heavyWrites: newTurns(maxHeavyWrites), baseFetches: newTurns(maxBaseFetches), rosterLookups: newTurns(1),
@@ -157,6 +162,14 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		arrivals: map[engine.ID]*arrival{}, questions: map[uint32]*turns{},
 		proxy: newProxy(), witness: witness, nonce: rand.Uint64() | 1, inquiry: inquiry{turn: make(slots, 1)},
 	}
+	err := s.run(ctx, config, dir)
+	if s.router == nil {
+		return nil, err
+	}
+	return s.router.Cluster(), err
+}
+
+func (s *store) run(ctx context.Context, config Config, dir *directory) (err error) {
 	s.loadNote(config.Network, dir)
 	if s.router, err = discover(ctx, s.node, config, dir); err != nil {
 		return err
@@ -192,7 +205,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.Encode.Handle(s.node, s.encode)
 	wire.PutCopy.HandleBulk(s.node, s.putCopy)
 	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) {
-		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
+		return cmp.Or(s.witness.seen(timelineGroup), &pb.LogPoint{}), nil
 	})
 	dir.serveNote(s.node)
 	s.node.Consult(config.Metas)

@@ -205,6 +205,12 @@ func TestTheLevelsOutlastALossOfMetadata(t *testing.T) {
 	copies := copyDisks(t, c.Cluster, metas[:2])
 	c.upgrade(c.Nodes(local.Store, local.Meta, local.Mount)...)
 	c.finish("--mounts")
+	if late := slices.DeleteFunc(slices.Clone(c.Nodes(local.Store)), func(node local.Node) bool {
+		note, _ := store.ReadNote(vfs.Default, c.DataDir(node))
+		return note.GetLevels().GetMounts() == int32(nextLevel)
+	}); len(late) > 1 {
+		t.Errorf("the command has returned before %v have noted the levels", late)
+	}
 	for _, node := range c.Nodes(local.Store) {
 		labtest.Eventually(t, patience, func() error {
 			if note, err := store.ReadNote(vfs.Default, c.DataDir(node)); err != nil || note.Levels.GetMounts() != int32(nextLevel) {

@@ -79,12 +79,27 @@ func timelineStatus(ctx context.Context, network wire.Network, metas []string) (
 // AwaitNoted returns nil once so many stores have the revocation of a credential on their disks that a restore must hear
 // from one. It waits even if no backup is listed: one that has expired can be restored, and a forced recovery needs the stores too.
 func AwaitNoted(ctx context.Context, network wire.Network, metas []string, serial uint64) error {
+	return awaitNotes(ctx, network, metas, revokes(serial))
+}
+
+// AwaitLevels is AwaitNoted for the level and the mount floor.
+func AwaitLevels(ctx context.Context, network wire.Network, metas []string, levels *pb.Levels) error {
+	return awaitNotes(ctx, network, metas, func(note *pb.StoreNote) bool {
+		return note != nil && roster.JoinLevels(note.Levels, levels) == note.Levels
+	})
+}
+
+func revokes(serial uint64) func(*pb.StoreNote) bool {
+	return func(note *pb.StoreNote) bool { return slices.Contains(note.GetRevoked(), serial) }
+}
+
+func awaitNotes(ctx context.Context, network wire.Network, metas []string, noted func(*pb.StoreNote) bool) error {
 	status, err := timelineStatus(ctx, network, metas)
 	if err != nil || len(storesOf(status)) == 0 {
 		return err
 	}
 	stores := oldestFirst(status.Map.GetStores())
-	safe := func(notes Notes) bool { return notes.meetEveryRestore(stores, serial) }
+	safe := func(notes Notes) bool { return notes.meetEveryRestore(stores, noted) }
 	if !safe(askUntil(ctx, network, stores, safe)) {
 		return fmt.Errorf("too few of the stores, or of the oldest ones, have noted it within %v", notesLimit)
 	}
@@ -105,10 +120,10 @@ func oldestFirst(stores []*pb.Store) (addresses []string) {
 	return addresses
 }
 
-// meetEveryRestore reports whether any restore would hear of a revocation. One asks most of the present stores, or of
+// meetEveryRestore reports whether any restore would find a note that passes a test. One asks most of the present stores, or of
 // its backup's. What is left of those is the oldest so many, and there were at least three.
-func (n Notes) meetEveryRestore(oldestFirst []string, serial uint64) bool {
-	noted, unaware := func(note *pb.StoreNote) bool { return slices.Contains(note.GetRevoked(), serial) }, 0
+func (n Notes) meetEveryRestore(oldestFirst []string, noted func(*pb.StoreNote) bool) bool {
+	unaware := 0
 	for i, address := range oldestFirst {
 		if !noted(n[address]) {
 			unaware++

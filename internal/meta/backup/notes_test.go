@@ -20,7 +20,7 @@ func TestRevocationIsSafeOnlyIfEveryListOfStoresMeetsIt(t *testing.T) {
 				notes[address] = &pb.StoreNote{Revoked: []uint64{7}}
 			}
 		}
-		if notes.meetEveryRestore(stores, 7) != safe {
+		if notes.meetEveryRestore(stores, revokes(7)) != safe {
 			t.Errorf("without %q, it should be safe: %v", down, safe)
 		}
 	}
