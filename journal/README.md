@@ -909,3 +909,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`pin` ran its command in another directory than its caller's](bug-lib5-pin-runs-in-another-directory.md) | Fixed |
 | [A directory's rename waits for its ancestors' shards](bug-check5-rename-waits-for-an-ancestors-shard.md) | Open |
 | [A snapshot waits for its mount's write to a shard that holds nothing of it](bug-check5-snapshot-waits-for-a-write-on-another-shard.md) | Open |
+| [A cut between two crews got a sound mount fenced](bug-check5-cut-between-crews-fences-a-sound-mount.md) | Fixed |
+| [Running stores forgot the new metas](bug-ops5-running-stores-forget-the-new-metas.md) | Fixed |
+| [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md) | Fixed |
+| [A finished upgrade was undone by a restore](bug-ops5-finished-upgrade-is-undone-by-a-restore.md) | Fixed |
