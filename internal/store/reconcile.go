@@ -271,6 +271,11 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 	if len(reply.Verdicts) != len(ids) {
 		return verdicts{}, fmt.Errorf("shard %d gave %d verdicts on %d versions", ids[0].Shard, len(reply.Verdicts), len(ids))
 	}
+	if slices.Contains(reply.Verdicts, pb.JudgeReply_RELEASED) { // The note must first have any expiry of a backup that the shard has.
+		if err := s.refresh(ctx, reply.Position); err != nil {
+			return verdicts{}, err
+		}
+	}
 	result := verdicts{position: reply.Position}
 	var released, unknown, givenUp []engine.ID
 	found := &pb.LossRequest{Header: request.Header}

@@ -69,6 +69,8 @@ type leader struct {
 
 	backupCount  atomic.Pointer[backupCount]
 	backupsAsked atomic.Bool
+	// backupsChanged is no lower than the position of the last change to the list of backups.
+	backupsChanged atomic.Uint64
 
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
 	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
@@ -91,6 +93,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.inheritTerms(state)
 		l.inheritAlert()
 		l.position.Store(s.machine.totals.Position)
+		l.backupsChanged.Store(s.machine.totals.Position)
 		l.guests = newGuests(s.machine)
 	})
 	for l.beginReign() != nil || l.noteForced() != nil {
@@ -181,6 +184,11 @@ func (l *leader) follow() {
 		if err == nil && (len(news.Events) > 0 || news.Seed != nil || news.Era != nil) {
 			l.reviewAlert()
 			news.Events = l.lightEvents(news.Events)
+			for _, event := range news.Events {
+				if event.GetBackups() != nil {
+					l.backupsChanged.Store(event.Position)
+				}
+			}
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
 			if slices.ContainsFunc(news.Events, makesMarksLast) {
 				command.Finished = l.closed.forSnapshot()

@@ -196,6 +196,9 @@ func (l *leader) readQueue(id queueID, after, due uint64) (page *pb.Notices, sto
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		page, store, through = &pb.Notices{MapPosition: uint64(m.cluster.Position), Store: id.store}, m.cluster.Store(id.store), due
+		if id.releases { // A store must note that a backup has expired before it drops its data, or a restore would take it.
+			page.MapPosition = max(page.MapPosition, min(l.backupsChanged.Load(), m.totals.Position))
+		}
 		if store.Down && !store.Out {
 			return // It will not be sent.
 		}
