@@ -913,3 +913,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Running stores forgot the new metas](bug-ops5-running-stores-forget-the-new-metas.md) | Fixed |
 | [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md) | Fixed |
 | [A finished upgrade was undone by a restore](bug-ops5-finished-upgrade-is-undone-by-a-restore.md) | Fixed |
+| [An expired backup was restored without a word](bug-ops5-expired-backup-is-restored-without-a-word.md) | Fixed |
+| [After the code had narrowed, dead stores were never called replaced](bug-check5-dead-stores-are-never-called-replaced.md) | Fixed |
+| [Repair skips the backup that a recovery keeps](bug-ops5-repair-skips-the-backup-that-a-recovery-keeps.md) | Open |
