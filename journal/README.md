@@ -896,6 +896,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md) | Open |
 | [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md) | Open |
 | [The library's `Sync` succeeded after the writes of an interrupted `Close` were lost](bug-lib5-library-sync-confirms-a-lost-write.md) | Fixed |
+| [A task exited with 0 though its frame was in a replaced directory inside a live one](bug-lib5-frame-in-a-replaced-inner-directory-exits-0.md) | Fixed |
 | [A task wrote frames in a replaced pinned shot, and exited with 0](bug-fix5-frames-in-a-replaced-pinned-shot-exit-0.md) | Fixed |
 | [A directory that left a staging directory under its own name was refused for another shot's pass](bug-fix6-staged-directory-that-keeps-its-name-is-refused.md) | Fixed |
 | [A shot that is moved out of a remade directory is unchecked for all who cannot see that one](bug-fix6-published-shot-is-unchecked-for-others.md) | Open |
@@ -916,3 +917,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [An expired backup was restored without a word](bug-ops5-expired-backup-is-restored-without-a-word.md) | Fixed |
 | [After the code had narrowed, dead stores were never called replaced](bug-check5-dead-stores-are-never-called-replaced.md) | Fixed |
 | [Repair skips the backup that a recovery keeps](bug-ops5-repair-skips-the-backup-that-a-recovery-keeps.md) | Open |
+| [A sent snapshot was recorded as another shot's](bug-lib5-sent-snapshot-gets-another-shots-origin.md) | Fixed |
+| [`sync` failed where a directory took the place of an unfinished file](bug-lib5-sync-fails-where-an-unfinished-file-changes-type.md) | Fixed |
+| [A valid rename gives EINVAL after another mount has moved a directory above the working one](bug-check5-rename-gives-einval-after-a-remote-move.md) | Open |
