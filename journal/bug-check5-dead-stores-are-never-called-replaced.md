@@ -10,7 +10,7 @@
 
 **Cause** The emptied sets of the old width counted as narrow, and so kept the dead stores as former members that widen them.
 
-**Fix** A column that is whole, and whose set holds nothing and gets nothing, keeps no former member.
+**Fix** A column that is whole, and whose set holds nothing and gets nothing, keeps no former member. That alone failed the test: the last report of a dead former member still counted as data in the set. It no longer does once that store is out.
 
 **Test** `TestDeadStoresCountAsReplacedOnceTheDataHasANarrowerCode` in `internal/lab/sim`.
 
