@@ -218,6 +218,7 @@ func TestDeadStoresCountAsReplacedOnceTheDataHasANarrowerCode(t *testing.T) {
 				s.t.Fatal(said)
 			}
 		}
+		s.removeLast(2)
 		s.checkWhole()
 	})
 }
