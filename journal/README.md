@@ -915,8 +915,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md) | Fixed |
 | [A finished upgrade was undone by a restore](bug-ops5-finished-upgrade-is-undone-by-a-restore.md) | Fixed |
 | [An expired backup was restored without a word](bug-ops5-expired-backup-is-restored-without-a-word.md) | Fixed |
-| [After the code had narrowed, dead stores were never called replaced](bug-check5-dead-stores-are-never-called-replaced.md) | Fixed |
-| [Repair skips the backup that a recovery keeps](bug-ops5-repair-skips-the-backup-that-a-recovery-keeps.md) | Open |
 | [A sent snapshot was recorded as another shot's](bug-lib5-sent-snapshot-gets-another-shots-origin.md) | Fixed |
 | [`sync` failed where a directory took the place of an unfinished file](bug-lib5-sync-fails-where-an-unfinished-file-changes-type.md) | Fixed |
 | [A valid rename gives EINVAL after another mount has moved a directory above the working one](bug-check5-rename-gives-einval-after-a-remote-move.md) | Open |

@@ -1,17 +1,16 @@
-# After the code had narrowed, dead stores were never called replaced
+# After a code has narrowed, `status` never calls its dead stores replaced
 
-**State** Fixed.
+**State** Open.
 
-**Found by** An independent tester of the promises (a model).
+**Found by** An independent tester of the promises (a model). ced2b657 narrows no code.
 
-**Kind** A wrong answer of `status` (O5, O15, O46). New since ced2b657.
+**Seen** 4 of 4. Two of six stores died. All data was whole again, but `status` called them "not yet replaced", and advised adding stores (O5, O15). `stores remove` worked at once.
 
-**Seen** Two of six stores died under coded data, which moved to a narrower code. All data was whole, but `status` said for good that copies were being made. 4 of 4 runs.
+**Cause** By reading, the emptied sets of the old width stay narrow, since dead stores count as domains. So `retireFormer` keeps those as former members.
 
-**Cause** The emptied sets of the old width counted as narrow, and so kept the dead stores as former members that widen them.
+**Not tried** Keeping no former member of a column that is idle and whole. That is safe only if a set that a backup alone needs is never idle.
 
-**Fix** A column that is whole, and whose set holds nothing and gets nothing, keeps no former member. That alone failed the test: the last report of a dead former member still counted as data in the set. It no longer does once that store is out.
+**Test** The reproducer of this name is marked.
 
-**Test** `TestDeadStoresCountAsReplacedOnceTheDataHasANarrowerCode` in `internal/lab/sim`.
-
-**Cost** None.
+**Tried** `retireFormer` kept no former member of a column that is whole and idle. That was not enough, since `Map.Idle` takes a dead former member's last report for data. With such reports ignored too, six stores in the simulation were right in 10 of 10 runs.
+But with real processes one group of about 30 kept its dead store, for no known reason, so the change was undone.

@@ -110,9 +110,6 @@ func (m *Map) Idle(report func(store uint32) *pb.StoreStatus) map[uint32]bool {
 		unknown, holds := 0, false
 		for _, column := range set {
 			for _, id := range Holders(column) {
-				if id != column.Members[0] && m.Store(id).GetOut() {
-					continue // Its last report is from before the data moved on.
-				}
 				with := Health{Status: report(id)}.with(column.Id)
 				holds = holds || with.GetBytes() > 0 || with.GetMissing() > 0
 			}

@@ -92,13 +92,13 @@ func Stamp(change *pb.MapChange, position uint64) (reshuffles bool) {
 	return reshuffles
 }
 
-// retireFormer lets a whole group's former members go, except those that widen it. An idle one has nothing to widen.
+// retireFormer lets a whole group's former members go, except those that widen it.
 func (p *planner) retireFormer() {
 	for _, g := range p.all {
 		if len(g.Former) == 0 || !p.whole(g) {
 			continue
 		}
-		needed := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return g.idle || !p.Widens(g.Group, id) })
+		needed := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return !p.Widens(g.Group, id) })
 		if len(needed) < len(g.Former) {
 			g.edit().Former = needed
 		}

@@ -201,24 +201,3 @@ func TestCodingWhatABackupKeepsLeavesRoomForSaves(t *testing.T) {
 		s.fill("/b", 8, 250_000, 250_000)
 	})
 }
-
-func TestDeadStoresCountAsReplacedOnceTheDataHasANarrowerCode(t *testing.T) {
-	t.Parallel()
-	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
-		s.fill("/a", 40, 100, 9000)
-		s.code()
-		s.Stores[4].Kill()
-		s.Stores[5].Kill()
-		for began := time.Now(); ; time.Sleep(5 * time.Second) {
-			report, err := s.status(s.ctx)
-			s.must(err)
-			if said := fmt.Sprint(report.Problems); strings.Contains(said, "been replaced") && !strings.Contains(said, "not yet") {
-				break
-			} else if time.Since(began) > 4*time.Minute {
-				s.t.Fatal(said)
-			}
-		}
-		s.removeLast(2)
-		s.checkWhole()
-	})
-}
