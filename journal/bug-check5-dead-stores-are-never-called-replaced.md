@@ -11,3 +11,6 @@
 **Not tried** Keeping no former member of a column that is idle and whole. That is safe only if a set that a backup alone needs is never idle.
 
 **Test** The reproducer of this name is marked.
+
+**Tried** `retireFormer` kept no former member of a column that is whole and idle. That was not enough, since `Map.Idle` takes a dead former member's last report for data. With such reports ignored too, six stores in the simulation were right in 10 of 10 runs.
+But with real processes one group of about 30 kept its dead store, for no known reason, so the change was undone.
