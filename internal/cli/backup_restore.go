@@ -64,7 +64,7 @@ interrupted can be repeated. Afterwards the stores delete nothing until
 	flags.StringVar(&f.credential, "credential", os.Getenv(credentialVariable), "with --data: "+credentialUsage)
 	flags.StringSliceVar(&f.stores, "stores", nil, "with --data: `HOST:PORT,...` of all the stores, if they have changed since the backup")
 	flags.BoolVar(&f.SetAside, "set-aside", false, "restore a node that still has metadata, which is moved aside")
-	flags.BoolVar(&f.AcceptMissingData, "accept-missing-data", false, "restore a backup that has expired; files whose data is gone give EIO")
+	flags.BoolVar(&f.AcceptMissingData, "accept-missing-data", false, "restore a backup that has expired or has lost stores; files whose data is gone give EIO")
 	flags.BoolVar(&f.yes, "yes", false, "do not ask")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON")
 	cmd.MarkFlagsMutuallyExclusive("dir", "data")
@@ -112,6 +112,8 @@ func (f *backupRestoreFlags) advise(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrExpired):
 		return fmt.Errorf("%w. Name another backup in --from, newer or older; only if all have expired, give --accept-missing-data", err)
+	case errors.Is(err, backup.ErrUnrepaired):
+		return fmt.Errorf("%w. Start the stores that are down, or name a newer backup in --from; otherwise give --accept-missing-data, and run 'realmfs fsck' afterwards", err)
 	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w. If every crew has some node left, 'realmfs force-recovery' loses less; otherwise give --set-aside", err)
 	case errors.Is(err, backup.ErrFewStores) && f.data != "":

@@ -59,6 +59,7 @@ until 'realmfs accept-recovery'. Stores and mounts need no restart.`,
 }
 
 const awaitsBackup = "The stores free no space until a new backup is complete, so that the last one stays usable. " +
+	"Its data is not repaired meanwhile, so make the new one before you replace or drain a store. " +
 	"Run 'realmfs backup create', or 'realmfs accept-recovery --expire-backups'."
 
 func newAcceptRecovery() *cobra.Command {

@@ -107,6 +107,11 @@ func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Rec
 	if backups.GetPosition() > note.Backups.GetPosition() && !recovery.GetPending() {
 		note.Backups = backups
 	}
+	if note.First = s.note.GetFirst(); recovery.GetPending() {
+		if note.Repaired = backups; note.Backups == nil && note.First == nil {
+			note.First = backups
+		}
+	}
 	if proto.Equal(note, s.note) {
 		return
 	}

@@ -102,6 +102,11 @@ func Create(ctx context.Context, network wire.Network, metas []string, options O
 	for _, part := range w.manifest.Parts {
 		report.Bytes += part.Bytes
 	}
+	// After a recovery only the stores know of the backup. It is whole even if they cannot be asked, so that is no failure.
+	isNoted := func(note *pb.StoreNote) bool {
+		return max(note.Backups.GetPosition(), note.Repaired.GetPosition()) >= kept.Position
+	}
+	askUntil(ctx, network, w.manifest.Stores, func(notes Notes) bool { return len(notes) == 0 || notes.mostAre(isNoted) })
 	if err := w.supersede(ctx, kept, report, status.Recovery.GetPending()); err != nil {
 		return nil, fmt.Errorf("the backup in %s is complete, but older ones could not be cleared away: %w", report.Path, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -27,7 +28,7 @@ type Restore struct {
 	*Backup
 	Nodes []Node
 	Notes Notes
-	// AcceptMissingData allows a backup that has expired.
+	// AcceptMissingData allows a backup that has expired, or has gone without repair through the loss of stores.
 	AcceptMissingData bool
 	// SetAside allows nodes that still have metadata.
 	SetAside bool
@@ -35,10 +36,11 @@ type Restore struct {
 
 // Why Check refuses.
 var (
-	ErrForeign   = errors.New("it is of another cluster")
-	ErrFewStores = errors.New("more than half of the stores must say which backups have expired and which credentials are revoked")
-	ErrExpired   = errors.New("it has expired, so the stores may have deleted some of its file data")
-	ErrNotEmpty  = errors.New("it still has metadata, which may be newer than the backup")
+	ErrForeign    = errors.New("it is of another cluster")
+	ErrFewStores  = errors.New("more than half of the stores must say which backups have expired and which credentials are revoked")
+	ErrExpired    = errors.New("it has expired, so the stores may have deleted some of its file data")
+	ErrUnrepaired = errors.New("its file data has not been repaired since a recovery, so some may be gone")
+	ErrNotEmpty   = errors.New("it still has metadata, which may be newer than the backup")
 )
 
 // Check says why the backup must not be restored, if it must not. It changes nothing.
@@ -88,7 +90,28 @@ func (r *Restore) checkNotes() error {
 	case len(expired) > 0 && !r.AcceptMissingData:
 		return fmt.Errorf("the store %s says that %w", expired[0], ErrExpired)
 	}
+	if lost := r.lostWithoutRepair(); lost >= placement.Replicas && !r.AcceptMissingData {
+		return fmt.Errorf("%d of its %d stores are silent or have new disks, and %w", lost, len(r.Manifest.Stores), ErrUnrepaired)
+	}
 	return nil
+}
+
+// lostWithoutRepair is 0 unless a recovery has dropped the backup from the list. No shard names its versions
+// from then on, so they stay where they were. It returns how many stores it has fewer than it was made with.
+func (r *Restore) lostWithoutRepair() int {
+	position, left, isDropped := r.Manifest.Backup.Position, 0, false
+	for _, note := range r.Notes {
+		if note.GetCluster() != r.Manifest.Roster.Id {
+			continue
+		}
+		if isDropped = isDropped || wire.BackupExpired(note.Repaired, position); !wire.BackupExpired(note.First, position) {
+			left++
+		}
+	}
+	if !isDropped {
+		return 0
+	}
+	return len(r.Manifest.Stores) - left
 }
 
 // Run checks, and then rebuilds the nodes' directories. It moves aside whatever they have,
