@@ -199,6 +199,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [A second check of level 3](second-check-of-level-3.md)
 - [A third check of level 3](third-check-of-level-3.md)
 - [A fourth check of level 3](fourth-check-of-level-3.md)
+- [A fifth check of level 3](fifth-check-of-level-3.md)
 - [What the fixes of level 3 cost](cost-of-level-3.md)
 - [Changes to the fault tests and their judge](test-changes.md)
 - [Where the documents of ced2b657 disagreed](documents-that-disagreed.md)
