@@ -8,4 +8,4 @@
 
 **Not tried** Looking for that path in each snapshot during the move. The older bug called a shot safe that had lost a pass, so its fix stays.
 
-**Test** The reproducer of this name is marked.
+**Test** The reproducer of this name is marked. Its first version removed only empty files, which a later fix excuses, and so said "right". It now removes files with contents.
