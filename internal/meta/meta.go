@@ -234,7 +234,8 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 			report.RosterVersion = known.Version
 		}
 		for _, group := range status.GetGroups() {
-			if group.Role == "leader" {
+			// The other crews must take a leader that commits nothing for none.
+			if own := n.host.Group(realm.Shard(group.Group)); group.Role == "leader" && own != nil && !own.Stuck() {
 				report.Leads = append(report.Leads, group.Group)
 				report.Behind |= ^group.Abreast
 			}
@@ -251,7 +252,7 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 	return recovering, err
 }
 
-// outage reports whether some group may have no leader.
+// outage reports whether some group may have no leader, or one that commits nothing.
 func (n *node) outage() bool {
 	crew, _ := roster.Seat(n.host.Roster(), n.Advertise)
 	return n.afar.Load() || slices.ContainsFunc(crew.GetGroups(), func(id uint32) bool {
@@ -260,7 +261,7 @@ func (n *node) outage() bool {
 			return false
 		}
 		e, ok := errors.AsType[*wire.Error](group.Leading())
-		return ok && e.Leader == ""
+		return ok && e.Leader == "" || group.Stuck()
 	})
 }
 

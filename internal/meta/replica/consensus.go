@@ -86,6 +86,7 @@ type reign struct {
 	replays    uint64 // Those of them that get the archive instead.
 	probed     uint64 // The members that have been probed in this tick.
 	lastCommit uint64 // As of the last tick.
+	stuckFor   int    // For how many ticks entries have waited, and none was committed.
 	wasCurrent bool   // Likewise.
 	abreast    uint64 // The followers that had all that was committed a tick before the last.
 	keptUp     int    // For how many ticks the preferred leader has.
@@ -181,6 +182,7 @@ func (g *Group) tick() {
 		g.noteEverywhere()
 		g.raft.Tick()
 		g.drain()
+		g.noteStuck()
 		g.balance()
 		return
 	}
@@ -190,6 +192,19 @@ func (g *Group) tick() {
 	if g.voteWrite <= g.host.writer.synced && g.host.ticks%patience == 0 {
 		g.raft.Tick()
 	}
+}
+
+// noteStuck comes before balance, which moves lastCommit on.
+func (g *Group) noteStuck() {
+	r := g.reign
+	if r == nil {
+		return
+	}
+	r.stuckFor++
+	if status := g.raft.BasicStatus(); status.GetCommit() != r.lastCommit || status.GetCommit() >= g.log.last().index {
+		r.stuckFor = 0
+	}
+	g.stuck.Store(r.stuckFor >= int(hangAfter/tickEvery))
 }
 
 // balance hands the group back to its preferred leader, or to anyone if this
@@ -325,6 +340,7 @@ func (g *Group) stepDown() {
 		return
 	}
 	g.reign = nil
+	g.stuck.Store(false)
 	r.end()
 	finish(r.proposed, wire.Unavailable("the leader of group %d changed before the command was committed", g.id))
 	for _, batch := range r.reads {

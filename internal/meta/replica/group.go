@@ -25,6 +25,7 @@ type Group struct {
 	leader  atomic.Uint64 // A Raft id, or 0.
 
 	leaderTerm atomic.Uint64 // The Raft term, or 0 while no leader is known.
+	stuck      atomic.Bool   // See Stuck.
 
 	election atomic.Pointer[chan struct{}] // Set while one is expected, and closed afterwards.
 
@@ -252,6 +253,10 @@ func (g *Group) Leading() error {
 	}
 	return wire.NotLeader(g.leaderAddress())
 }
+
+// Stuck reports whether this member's disk hangs, or it leads and has for seconds got none of its
+// entries committed, as when its followers' disks hang. No caller can bring either about.
+func (g *Group) Stuck() bool { return g.stuck.Load() || g.host.Hung() }
 
 func (g *Group) leaderAddress() string {
 	if id := g.leader.Load(); id != 0 {

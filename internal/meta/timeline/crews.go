@@ -125,7 +125,7 @@ func (l *leader) reportMeta(ctx context.Context, report *pb.MetaReport) (*pb.Met
 		if slices.Contains(l.machine.roster.Metas, report.Address) {
 			l.metas[report.Address] = roster.Heard{Report: report, Serial: wire.Caller(ctx).Serial}
 		}
-		reply.Roster, reply.Outage = l.machine.rosterAfter(report.RosterVersion), l.metas.Leaderless(l.machine.roster)
+		reply.Roster, reply.Outage = l.machine.rosterAfter(report.RosterVersion), l.group.Stuck() || l.metas.Leaderless(l.machine.roster)
 		reply.Copy = l.metas.ToCopy(l.machine.roster, report.Address)
 	})
 	return reply, nil

@@ -312,7 +312,7 @@ func (l *leader) callersLocked(id realm.Session) (shards []uint32) {
 // fenceSilent also fences those whom a revocation is about to silence.
 func (l *leader) fenceSilent() {
 	reasons, passed := map[realm.Session]string{}, tick
-	if l.leniency.Excuses(l.router.Node) {
+	if l.leniency.Excuses(l.router.Node) || l.group.Stuck() {
 		passed = 0
 	}
 	l.group.View(func(pebble.Reader) {
