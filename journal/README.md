@@ -922,3 +922,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`sync` failed where a directory took the place of an unfinished file](bug-lib5-sync-fails-where-an-unfinished-file-changes-type.md) | Fixed |
 | [A valid rename gives EINVAL after another mount has moved a directory above the working one](bug-check5-rename-gives-einval-after-a-remote-move.md) | Open |
 | [After a code has narrowed, `status` never calls its dead stores replaced](bug-check5-dead-stores-are-never-called-replaced.md) | Open |
+| [Sound mounts were fenced when the metas' hung disks came back](bug-check5-hung-meta-disks-fence-sound-mounts.md) | Fixed |
