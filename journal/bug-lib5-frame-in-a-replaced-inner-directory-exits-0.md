@@ -11,6 +11,9 @@
 **Fix** Each gets a source that nobody binds, which the same check covers. A directory on the way to a mount point gets it at the task's first change below, and a named one at the start.
 The request for that has no new field, so an older mount takes it.
 
+A tester of this fix (a model) found two more changes that were not noted, and now are: a rename into such a directory, and the write of a task that runs inside the one that has named it.
+[A third case](bug-fix11-task-that-cleans-its-inner-directory-is-never-checked.md) is open.
+
 **What was rejected** Binding the inner directory: renames into it would give EXDEV. Failing a task that replaces it itself, as by `rm -r render; mkdir render`: that has always worked, so the task's own rename or `rmdir` ends the check.
 
 **Cost** As with any live directory, a task fails if somebody else moves it between the task's last write there and its end. Each inner `--live` directory takes one more request at the start, and one of the task's 4,096 entries.

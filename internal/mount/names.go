@@ -136,6 +136,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) || r.waitsUnlocked {
 		return r.stale()
 	}
+	if to.Dir != from.Dir {
+		r.noteChangeOf(to.Dir)
+	}
 	r.beganWithLookupOf(from)
 	rename := func(ctx context.Context) error { return f.client.Rename(ctx, from.ByID(), to.ByID(), flags) }
 	if err := r.removing([]*node{from.Dir, to.Dir}, []*dentry{source, target}, rename); err != nil {

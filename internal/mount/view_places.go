@@ -122,15 +122,18 @@ func (r *request) checkWay(v *view, way []wayStep) fuse.Status {
 }
 
 // noteChangeBelow follows attribute for a change. That may come by a descriptor, or start in a working directory below a live one, and so pass no checkPlace.
-func (r *request) noteChangeBelow() {
+func (r *request) noteChangeBelow() { r.noteChangeOf(r.node) }
+
+// noteChangeOf is noteChangeBelow for any node that the request changes.
+func (r *request) noteChangeOf(changed *node) {
 	if len(r.origin.Tasks) == 0 {
 		return
 	}
-	way, isVisible := r.table.WithAllAbove(r.node), caller.IsVisible(r.caller.Pid)
-	suspects := r.node.finders.all() // A hidden caller may be any of them.
+	way, isVisible := r.table.WithAllAbove(changed), caller.IsVisible(r.caller.Pid)
+	suspects := changed.finders.all() // A hidden caller may be any of them.
 	if isVisible {
 		t, _ := r.callersTask()
-		suspects = []*task{t}
+		suspects = r.tasks.withOuter(t)
 	}
 	for _, n := range way {
 		if t := n.task.Load(); !slices.Contains(suspects, t) {
@@ -160,6 +163,22 @@ func (r *request) noteChangeBelow() {
 			t.changedBelow.Store(dir.ID, true)
 		}
 	}
+}
+
+// withOuter returns a task, which may be nil, and those that it runs in.
+func (all *tasks) withOuter(t *task) []*task {
+	some := []*task{t}
+	if t == nil || len(t.origin.Tasks) == 1 {
+		return some
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, outer := range all.byHandle {
+		if outer != t && slices.Contains(t.origin.Tasks, outer.Task) {
+			some = append(some, outer)
+		}
+	}
+	return some
 }
 
 // hasOnAWay reports whether a node is a live directory below the top of one of the task's views.

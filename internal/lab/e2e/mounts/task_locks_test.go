@@ -185,11 +185,13 @@ func TestATaskFailsWhoseFrameIsInAReplacedDirectoryInsideALiveOne(t *testing.T) 
 			}
 			late, early := start("exec 3>shot/render/late"), start("echo pixels >shot/render/early")
 			reader, neighbour := start("cat shot/render/log >/dev/null"), start("echo pixels >other/frame")
+			mover := start("echo pixels >other/moved; mv other/moved shot/render")
 			start("echo pixels >shot/render/frame").finish(0, "")
 			labtest.Shell(t, d.b, "mv shot v1; mkdir -p shot/render")
 			late.do("echo pixels >&3", "")
 			late.finish(125, "was moved")
 			early.finish(125, "was moved")
+			mover.finish(125, "was moved")
 			reader.finish(0, "")
 			neighbour.do("mv other/frame other/done", "")
 			neighbour.finish(0, "")
@@ -204,7 +206,18 @@ func TestATaskFailsWhoseFrameIsInAReplacedDirectoryInsideALiveOne(t *testing.T) 
 			task.finish(0, "")
 		}
 	}}
+	outer := scenario{"outer", func(t *testing.T, d dirs) {
+		labtest.Shell(t, d.a, "mkdir render")
+		writer, reader := startIn(t, d.a+"/render"), startIn(t, d.a+"/render")
+		again := fmt.Sprint(labtest.Binary(t), " pin --live ", d.a, "/render -- ")
+		writer.do(again+"touch frame && printf done", "done")
+		reader.do(again+"cat frame && printf done", "done")
+		labtest.Shell(t, d.b, "mv render v1; mkdir render")
+		writer.finish(125, "was moved")
+		reader.finish(0, "")
+	}}
 	all := []scenario{
+		outer,
 		replaced("between", func(shot string) []string { return []string{shot + "/assets"} }),
 		replaced("nested", func(shot string) []string { return []string{"--live", shot + "/render"} }),
 		own,
