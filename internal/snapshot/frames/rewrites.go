@@ -132,14 +132,43 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 			}
 		}
 		// One that is further ahead may have been whole before it was damaged. Then it was a second take that crashed.
-		if before := m.Removals.EarlierSize; m.Rewrites > fewest+1 && before > 0 {
-			mended = mended && fewLate && usual.suggestMending(before, m.Size)
+		if before := m.Removals.EarlierSize; mended && !t.trusting && m.Rewrites > fewest+1 && before > 0 && (!fewLate || !usual.suggestMending(before, m.Size)) {
+			var err error
+			if mended, err = s.neverWholeBeside(m, completed, t, earlier); err != nil {
+				return nil, err
+			}
 		}
 		if !mended { // The sequence was complete only after the frames that were mended before this one.
 			return numbers(late, func(other *member) bool { return byWriting(other, m) >= 0 }), nil
 		}
 	}
 	return Ranges{}, nil
+}
+
+// neverWholeBeside reports whether a snapshot shows that a mended frame's last whole contents were not of t.
+// Either they had gone before the others were completed, or they were part of a whole take which t follows.
+func (s *survey) neverWholeBeside(m, completed *member, t take, earlier []take) (bool, error) {
+	if i := slices.IndexFunc(earlier, func(then take) bool {
+		was := then.frame(m.number)
+		return was != nil && was.Rewrites+1 == m.Rewrites && byWriting(was, completed) < 0 && was.WrittenAt() <= completed.WrittenAt()
+	}); i >= 0 {
+		if !earlier[i].frame(m.number).seemsFinished() {
+			return true, nil
+		}
+		return s.wasFaulty(earlier[i], m.number)
+	}
+	i := slices.IndexFunc(earlier, func(then take) bool {
+		was := then.frame(m.number)
+		return was != nil && was.Rewrites+2 == m.Rewrites && !slices.ContainsFunc(t.frames, func(other *member) bool {
+			was := then.frame(other.number)
+			return was == nil || !was.seemsFinished() || was.Rewrites >= other.Rewrites
+		})
+	})
+	if i < 0 {
+		return false, nil
+	}
+	rewritten, err := s.rewrittenLast(earlier[i], earlier[:i])
+	return len(rewritten) == 0, err
 }
 
 // byWriting orders frames by when they were written. It goes by their writers' clocks only where no shard can tell.

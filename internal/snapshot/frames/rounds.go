@@ -2,7 +2,6 @@ package frames
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -33,25 +32,31 @@ func (*survey) mixtureByRounds(t take, _ []take) (Ranges, error) {
 
 // mixtureByMends is for a first take that was completed by mending some frames. If all the others have been saved since,
 // the counts are even too. It returns those others.
-func (*survey) mixtureByMends(t take, _ []take) (Ranges, error) {
+// A predecessor that was only small is no sign of that, since shots fade in.
+func (s *survey) mixtureByMends(t take, earlier []take) (Ranges, error) {
 	// A copy may count fewer removals than its original, but keeps their sizes.
-	if slices.ContainsFunc(t.frames, func(m *member) bool { return m.predecessors() != 1 || m.Removals.EarlierSize > m.ReplacedSize }) {
+	if t.trusting || slices.ContainsFunc(t.frames, func(m *member) bool { return m.predecessors() != 1 || m.Removals.EarlierSize > m.ReplacedSize }) {
 		return Ranges{}, nil
 	}
-	grown := func(m *member) bool { return m.ReplacedSize < m.Size-m.Size/4 }
-	frames := slices.SortedFunc(slices.Values(t.frames), byAge)
-	first := slices.IndexFunc(frames, func(m *member) bool { return !grown(m) })
-	if first <= 0 || slices.ContainsFunc(frames[first:], grown) {
-		return Ranges{}, nil
+	var lastMended, firstOther *member
+	for _, m := range slices.SortedFunc(slices.Values(t.frames), byAge) {
+		mended := m.ReplacedSize == 0
+		if i := slices.IndexFunc(earlier, m.hasPredecessorIn); i >= 0 && m.ReplacedSize < m.Size-m.Size/4 {
+			var err error
+			if mended, err = s.wasFaulty(earlier[i], m.number); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case mended && firstOther == nil:
+			lastMended = m
+		case mended || lastMended == nil:
+			return Ranges{}, nil
+		default:
+			firstOther = cmp.Or(firstOther, m)
+		}
 	}
-	then := sizes{least: math.MaxUint64}
-	for _, m := range frames[first:] {
-		then = then.with(m.ReplacedSize)
-	}
-	if slices.ContainsFunc(frames[:first], func(m *member) bool { return m.ReplacedSize > 0 && !then.suggestMending(m.ReplacedSize, m.Size) }) {
-		return Ranges{}, nil
-	}
-	return numbers(t.frames, func(m *member) bool { return !grown(m) }), nil
+	return numbers(t.frames, func(m *member) bool { return firstOther != nil && byAge(m, firstOther) >= 0 }), nil
 }
 
 func (t take) oldestTime() int64 {

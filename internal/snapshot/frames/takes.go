@@ -18,6 +18,8 @@ type take struct {
 	frames          []*member // Those in today's range.
 	files           []*member // All, by the numbers that they had then.
 	doubtful        bool      // It is a base that may be mixed itself.
+	suspected       Ranges    // These are a doubtful base's newer frames, if a take may have been under way.
+	trusting        bool      // Its crashed tasks are not taken for signs of a further take.
 }
 
 // inodes has the lowest number of each file.
@@ -102,7 +104,7 @@ func isGapless(frames []*member) bool {
 
 // rewrittenFrames returns the newer frames of a mixed sequence, or none.
 func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges, error) {
-	// bases are the complete, unmixed takes. A snapshot from the middle of a second
+	// bases are the complete takes that no snapshot shows to be mixed. A snapshot from the middle of a second
 	// render has every frame too, but must not be one: the end of that render would seem mixed.
 	var bases []take
 	for i, t := range earlier {
@@ -112,22 +114,47 @@ func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges,
 		} else if !complete || len(t.frames) == 0 {
 			continue
 		}
-		rewritten, err := s.mixtureIn(t, true, bases, earlier[:i])
+		rewritten, known, err := s.mixtureByBases(t, bases)
+		if err == nil && !known {
+			t, err = s.withDoubts(t, earlier[:i])
+		}
 		if err != nil {
 			return nil, err
-		} else if len(rewritten) == 0 {
-			bases = append(bases, t)
-		} else if t.doubtful = i > 0 && t.mayBeWholeAfter(earlier[i-1]); t.doubtful {
-			bases = append(bases, t)
 		}
+		if t.doubtful = t.doubtful || len(rewritten) > 0; i > 0 && t.doubtful && t.mayBeWholeAfter(earlier[i-1]) {
+			t.suspected = nil
+		} else if len(rewritten) > 0 {
+			continue
+		}
+		bases = append(bases, t)
 	}
-	return s.mixtureIn(now, now.seemsComplete(wanted), bases, earlier)
+	if rewritten, known, err := s.mixtureByBases(now, bases); known || err != nil || !now.seemsComplete(wanted) {
+		return rewritten, err
+	}
+	return s.mixtureByFiles(now, earlier)
 }
 
-// mixtureIn holds a take against every base, since a rollback can bring back the frames of any.
-func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges, error) {
-	known := false
+// withDoubts notes what an earlier take's own files say against it. That is a guess, so it still counts against later takes.
+func (s *survey) withDoubts(t take, earlier []take) (take, error) {
+	rewritten, err := s.mixtureByFiles(t, earlier)
+	if t.doubtful = len(rewritten) > 0; t.doubtful && err == nil {
+		t.trusting = true
+		t.suspected, err = s.mixtureByFiles(t, earlier)
+	}
+	return t, err
+}
+
+// mayEnd reports whether a take can be the end of one that was under way in a base: none of the older frames is left.
+func (t take) mayEnd(base take) bool {
+	return len(base.suspected) > 0 && !slices.ContainsFunc(t.frames, func(m *member) bool { return base.holds(m) && !base.suspected.Has(m.number) })
+}
+
+// mixtureByBases holds a take against every base, since a rollback can bring back the frames of any. They may not know.
+func (s *survey) mixtureByBases(t take, bases []take) (_ Ranges, known bool, _ error) {
 	for _, base := range bases {
+		if t.mayEnd(base) {
+			continue
+		}
 		isNewer := base.lacks
 		if !slices.ContainsFunc(t.frames, base.holds) {
 			if isNewer = base.replacedBy; !slices.ContainsFunc(t.frames, base.amendedInto) {
@@ -138,12 +165,14 @@ func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges
 		if !slices.ContainsFunc(t.frames, replaces) {
 			known = known || !base.doubtful && !slices.ContainsFunc(t.frames, base.lacks)
 		} else if whole, err := s.wasWhole(base); whole || err != nil {
-			return numbers(t.frames, isNewer), err
+			return numbers(t.frames, isNewer), true, err
 		}
 	}
-	if known || !complete {
-		return Ranges{}, nil
-	}
+	return Ranges{}, known, nil
+}
+
+// mixtureByFiles guesses from what the frames of a complete take note of their predecessors.
+func (s *survey) mixtureByFiles(t take, earlier []take) (Ranges, error) {
 	for _, mixture := range []func(take, []take) (Ranges, error){s.mixtureByCounts, s.mixtureByRounds, s.mixtureByMends, s.mixtureByPatches, s.mixtureByDirs} {
 		if rewritten, err := mixture(t, earlier); len(rewritten) > 0 || err != nil {
 			return rewritten, err

@@ -109,8 +109,9 @@ func TestHalfATakeThatEvensOutMendedFrames(t *testing.T) {
 		rewritten     string
 	}{
 		{"a killed task", []uint64{0, 1000, 1010, 1020}, []uint64{1000, 1000, 1010, 1020}, "1-3"},
-		{"three cut frames", []uint64{300, 0, 500, 1020}, []uint64{1000, 1000, 1010, 1020}, "3"},
+		{"three killed tasks", []uint64{0, 0, 0, 1020}, []uint64{1000, 1000, 1010, 1020}, "3"},
 		{"a whole take that reaches the cut frame later", []uint64{1000, 300, 1010, 1020}, []uint64{1000, 1000, 1010, 1020}, ""},
+		{"a whole take after a fade-in", []uint64{600, 1000, 1010, 1020}, []uint64{1000, 1000, 1010, 1020}, ""},
 		{"finals after previews", []uint64{300, 310, 320, 330}, []uint64{1000, 1000, 1010, 1020}, ""},
 		{"a fade from black", []uint64{100, 1000, 1010, 1020}, []uint64{140, 1000, 1010, 1020}, ""},
 		{"a noisier take of frames that jump in size", []uint64{1000, 1000, 1100, 1100}, []uint64{1100, 1100, 1210, 1210}, ""},

@@ -1,5 +1,6 @@
-# Tasks that crash and are tried again complete a first take, and hide no part of a second. No snapshot has a whole take.
+# Tasks that crash and are tried again complete a first take, and hide no part of a second.
 base64 -d >"$T/frame.png" <<<iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==
+snapshots=0
 # play SHOT STEP... takes steps such as "clear,save:2", which has what a task does and its frame.
 play() {
   local step action dir frame
@@ -15,19 +16,19 @@ play() {
       log) echo begun >"$dir/render.log" ;;
       remove) rm -f "$frame" ;;
       clear) rm -r "$dir" && mkdir "$dir" ;;
-      snap) mkdir "$1/.snap/scheduled" ;;
+      snap) mkdir "$1/.snap/scheduled$((++snapshots))" ;;
       esac
     done
   done
 }
-# judged VERDICT LAYOUT STEP... plays a new shot, and checks it and its copy.
+# judged VERDICT LAYOUT STEP... plays a new shot, and checks it and its copy. With COPY= it spares the copy, which has no snapshots.
 judged() {
   local shot=$2${BASH_LINENO[0]} top report
   play "$shot" "${@:3}"
   realmfs snapshot create "$shot" look --when-complete --mixed --timeout 1m
   realmfs sync "$shot" "$shot.copy"
   realmfs snapshot create "$shot.copy" look --when-complete --mixed --timeout 1m
-  for top in "$shot" "$shot.copy"; do
+  for top in "$shot" ${COPY-"$shot.copy"}; do
     report=$(realmfs snapshot frames "$top" look --json 2>&1) || true
     [[ $report == *"\"verdict\": \"$1\""* ]] || { echo "$top is not $1: $report"; false; }
   done
@@ -51,6 +52,20 @@ judged mixed dirs log,save:{1,2,3,4} die,clear,log,save:1
 judged mixed dirs log,save:{1,2,3,4} clear,log,{die,save}:1
 
 # Half a take evens out the counts.
-judged mixed flat save:{1,2,3} cut,snap,save:4 save:{1,2,3}
+judged mixed flat save:{1,2,3} die,save:4 save:{1,2,3}
+COPY= judged mixed flat save:{1,2,3} cut,snap,save:4 save:{1,2,3}
 judged mixed dirs save:{1,2,3} die,save:4 save:{1,2,3}
 judged mixed dirs clear,save:{1,2,1,2,3,4} clear,clear,save:{3,4}
+
+# A snapshot outranks a guess.
+COPY= judged safe flat save,die:1 save:{2,3,4} snap,save:1
+COPY= judged safe flat save,cut:1 save:{2,3,4} snap,save:1
+COPY= judged safe flat die:1 save:{2,3,4,1} snap,die:1 save:{2,3,4,1}
+COPY= judged mixed flat save:{1,2,3,4,1} snap,save:2 save:{3,4} die,save:1
+COPY= judged mixed flat save:{1,2,3,4} die,snap,save:1
+
+# One that only a guess refuses is no proof of a whole take, but counts against a later half.
+judged mixed flat save:{1,2,3,4} die,save,snap:1
+COPY= judged mixed flat save,die:1 save:{2,3,4,1} snap,save:2 save:{3,4}
+COPY= judged mixed flat save:{1,2,3,4} save:{3,4} save:{1,2,3,4} snap,save:1
+judged safe flat save:{1,2,3,4} save,snap:1 save:{2,3,4}
