@@ -9,7 +9,7 @@
 | Saves | Cause | Fix |
 |---|---|---|
 | A whole take, and then some frames that crash and are saved again | A frame counted as mended by its last predecessor alone | From level 3 an inode also notes the largest of the earlier ones. If a frame is over one save ahead, that too must be too small. A removed directory gets the size of the largest file that it ever held |
-| A first take whose last frame is mended, and then all the others | The counts are even | `mixtureByMends` refuses a sequence whose oldest frames replaced damaged ones, and whose others replaced whole ones |
+| A first take whose last frame is mended, and then all the others | The counts are even | `mixtureByMends` refuses a sequence whose oldest frames replaced ones that were unfinished, or damaged in a snapshot, and whose others replaced whole ones |
 | A false start, a take, and half another whose tasks first leave an empty directory | Such a directory handed on its count, but not its predecessor's date | It hands on both |
 
 Other ways to [even out the counts](bug-user-whole-second-take-stays-mixed.md) remain, and so do [renamed frames](bug-renamed-frames-hide-half-a-take.md).

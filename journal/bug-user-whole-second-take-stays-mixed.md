@@ -33,4 +33,4 @@ In each row the same nodes can write the same bytes at the same times. So any ru
 Nor would that refuse every first take of a renderer that saves twice, since `1 1 2 2 3 3 4 4` is another order of saves.
 
 **More cases** An independent tester (a model) had 24 of 378 random spoilt shots called safe. Those with [crashed tasks](bug-crashed-tasks-hide-half-a-take.md) and with [renamed frames](bug-renamed-frames-hide-half-a-take.md) have their own files.
-Counts that are evened out still pass if the retries were in a later take than the first, or if frames went with their directories. So does `1 2 3 4 / 1 2`, a snapshot, `3 4 / 1 2`, since `followsInFull` takes the last four saves for a whole take after half a one.
+Counts that are evened out still pass if the retries were in a later take than the first, if a [cut frame was closed and no snapshot has it](bug-whole-take-after-a-fade-in-is-mixed.md), or if frames went with their directories. So does `1 2 3 4 / 1 2`, a snapshot, `3 4 / 1 2`, since `followsInFull` takes the last four saves for a whole take after half a one.

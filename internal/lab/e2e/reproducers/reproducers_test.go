@@ -29,6 +29,7 @@ var certain = []string{
 	"denoised-first-take-is-mixed",
 	"sync-after-a-rollback-leaves-its-copy-mixed",
 	"renamed-frames-hide-half-a-take",
+	"first-take-with-a-test-frame-and-a-crash-is-mixed",
 	"closed-forerunner-with-subdirectories-refuses-shots",
 	"user-whole-second-take-stays-mixed",
 }
