@@ -15,15 +15,20 @@
 Other ways to [even out the counts](bug-user-whole-second-take-stays-mixed.md) remain, and so do [renamed frames](bug-renamed-frames-hide-half-a-take.md).
 
 **Cost** A field in the inode of a file that has been rewritten twice, and more need of `--mixed`.
-We played 1,811 random shots of four frames on a real mount. They had one to three takes, in one directory or one for each frame, and about a quarter of their tasks crashed.
+We played random shots of four frames on a real mount. They had one to three takes, in one directory or one for each frame, and about a quarter of their tasks crashed.
+Our first shots had no test frames or fades, and few snapshots. So we wrongly reported that only later takes were newly refused, and no half take newly passed.
+A tester found [a new false "safe"](bug-refused-snapshot-hides-half-a-take.md), and refusals [after a fade-in](bug-whole-take-after-a-fade-in-is-mixed.md) and [of a first take](bug-first-take-with-a-test-frame-and-a-crash-is-mixed.md).
+The second set has all three, and one frame that crashes in half of its tasks.
 
-| | Before | After |
-|---|---|---|
-| Of 1,020 spoilt shots, called safe | 163 | 122, all among those 163 |
-| The same without shots that rename frames, of 836 | 62 | 23 |
-| Of 791 finished shots, called mixed | 160 | 173 |
+| | Before | First fix | Now |
+|---|---|---|---|
+| First set: of 528 spoilt shots, called safe | 84 | 64 | 66 |
+| Those among them that rename no frames | 26 | 7 | 9 |
+| Of 483 finished shots, called mixed | 76 | 81 | 81 |
+| Second set: of 283 spoilt shots, called safe | 17 | 7 | 6 |
+| Of 317 finished shots, called mixed | 44 | 107 | 71 |
 
-The 13 are all later takes, in which a frame had crashed in two takes, or its directory was removed after an overwrite had crashed.
+Every spoilt shot that is safe now was so before. Each of the 32 new refusals has a crashed task, mostly of a frame that had been a test or had crashed before.
 
 **What failed** Going by the predecessor's date, which needs no new field. A frame that is cut twice and then whole has the record of one that is whole, cut and whole. That refused 12 more of 200 first takes whose tasks crashed repeatedly, and the field refuses no more.
 Using `mixtureByMends` for directories refused a first take, since a log or a directory that is put aside looks like a whole frame.
