@@ -17,3 +17,4 @@
 **Cost** One more lookup of each changed path, in a transfer that changes such a file. Where the trees are compared whole, a file with several links is copied again for new attributes.
 
 **Its tester** (a model) found that a user then copied a colleague's linked files anew at every run, since their owner never matched. Attributes that the user cannot keep no longer count (`TestSync`, "a user copies another's linked file only once").
+A second tester found that this took only root for able to `chown`. It now goes by the capability ("an account that may chown changes no link outside").

@@ -13,3 +13,6 @@
 **Test** `TestSync`, "a relative snapshot is not taken for another shot's".
 
 **Cost** Two `stat` calls.
+
+**Its tester** (a model) found two siblings after `cd` by a link, both also in ced2b657: `mirror ../assets` mirrored another directory, and `sync` missed that its destination was in a `.snap`.
+Both are fixed (`TestSync`, "a path means the same after cd by a link"). A mirror keeps a path's spelling wherever that leads to the same directory, since its holds are named by it.

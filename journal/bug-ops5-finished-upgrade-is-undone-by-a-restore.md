@@ -15,3 +15,5 @@
 **Test** `TestTheLevelsOutlastALossOfMetadata` in `internal/lab/e2e` also reads the notes as soon as the command returns.
 
 **Cost** The command takes up to a second longer, and must reach most of the stores.
+
+**Its tester** (a model) found that the command fails while two of the three oldest stores are dead, even if they have been replaced. A restore of an early backup asks only those, so the rule stays. The error now names them, and advises `stores remove`.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/cli/monitor"
 	"github.com/realmfs/realmfs/internal/process/users"
+	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/snapshot/mirror"
 )
 
@@ -68,8 +69,12 @@ func (f *mirrorFlags) run(cmd *cobra.Command) error {
 	if f.config.Source == "" || f.config.Destination == "" {
 		return errors.New("a path is empty")
 	}
-	if err := cmp.Or(makeAbsolute(&f.config.Source), makeAbsolute(&f.config.Destination)); err != nil {
-		return err
+	for _, path := range []*string{&f.config.Source, &f.config.Destination} {
+		absolute, err := workdir.Abs(*path)
+		if err != nil {
+			return err
+		}
+		*path = absolute
 	}
 	// Both directions have one name, so failing back releases the old holds.
 	paths := min(f.config.Source, f.config.Destination) + " " + max(f.config.Source, f.config.Destination)

@@ -58,7 +58,7 @@ cluster then refuses such mounts for good, so first update the images of your no
 				return nil, err
 			}
 			if err := backup.AwaitLevels(ctx, network, target.Metas, &pb.Levels{Servers: int32(report.Level), Mounts: int32(report.MountFloor)}); err != nil {
-				return nil, fmt.Errorf("the upgrade is finished, but a restore or a forced recovery could undo that: %w; once they are up, run this again", err)
+				return nil, fmt.Errorf("the upgrade is finished, but a restore or a forced recovery could undo that: %w; once they are up or removed, run this again", err)
 			}
 			return report, nil
 		}),

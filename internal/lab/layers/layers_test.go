@@ -79,7 +79,7 @@ var mayImport = map[string][]string{
 		"internal/console", "internal/snapshot/frames", "internal/meta", "internal/cli/monitor", "internal/mount", "internal/store",
 		"internal/meta/backup",
 		"internal/cli/fstab", "internal/snapshot/glob", "internal/snapshot/purge", "internal/snapshot/schedule", "internal/process/tuning", "internal/wire/transport",
-		"internal/snapshot/copier", "internal/snapshot/send", "internal/snapshot/mirror", "internal/pin", "internal/process/users",
+		"internal/snapshot/copier", "internal/snapshot/send", "internal/snapshot/mirror", "internal/pin", "internal/process/users", "internal/process/workdir",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -100,10 +101,13 @@ func awaitNotes(ctx context.Context, network wire.Network, metas []string, noted
 	}
 	stores := oldestFirst(status.Map.GetStores())
 	safe := func(notes Notes) bool { return notes.meetEveryRestore(stores, noted) }
-	if !safe(askUntil(ctx, network, stores, safe)) {
-		return fmt.Errorf("too few of the stores, or of the oldest ones, have noted it within %v", notesLimit)
+	notes := askUntil(ctx, network, stores, safe)
+	if safe(notes) {
+		return nil
 	}
-	return nil
+	unaware := slices.DeleteFunc(stores, func(address string) bool { return noted(notes[address]) })
+	return fmt.Errorf("too few of the stores, or of the oldest ones, have noted it within %v (the oldest that have not: %s; 'realmfs stores remove' drops those that are gone for good)",
+		notesLimit, strings.Join(unaware[:min(len(unaware), 5)], ", "))
 }
 
 // oldestFirst returns the addresses of the present stores, in the order in which each first had a store.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -40,4 +41,23 @@ func Resolve(path string) (string, error) {
 	}
 	dir, err := Path()
 	return filepath.Join(dir, path), err
+}
+
+// Abs is filepath.Abs, unless that leads elsewhere than the path does, as when .. follows a symbolic link. The file need not exist.
+func Abs(path string) (string, error) {
+	start, rest := ".", path
+	if i := strings.LastIndex("/"+path+"/", "/../"); i >= 0 {
+		start, rest = path[:i+len("..")], path[i+len(".."):]
+	} else if filepath.IsAbs(path) {
+		return filepath.Clean(path), nil
+	}
+	resolved, err := Resolve(start)
+	if err != nil {
+		return "", err
+	}
+	spelt, err := filepath.Abs(start)
+	if leadsTo, _ := filepath.EvalSymlinks(spelt); leadsTo != resolved {
+		spelt = resolved
+	}
+	return filepath.Join(spelt, rest), err
 }

@@ -129,7 +129,7 @@ func (n *node) hasCapabilities() bool {
 func (e *entry) looksSame() bool {
 	ours, theirs := &e.source.stat, &e.old.stat
 	mode, owned, grouped := ours.Mode, compareOwners(e.source, e.old) == same, compareGroups(e.source, e.old) == same
-	if !owned && os.Geteuid() == 0 || !grouped && mayGiveToGroup(ours.Gid) {
+	if !owned && mayChown() || !grouped && mayGiveToGroup(ours.Gid) {
 		return false
 	}
 	if !owned || !grouped { // See keepAttributes.
@@ -146,9 +146,15 @@ func (e *entry) looksSame() bool {
 	return err == nil && otherErr == nil && sameXattrs(e.source, e.old, wanted, present)
 }
 
+func mayChown() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err != nil || sets[0].Effective&(1<<unix.CAP_CHOWN) != 0
+}
+
 func mayGiveToGroup(gid uint32) bool {
 	groups, err := os.Getgroups()
-	return err != nil || os.Geteuid() == 0 || slices.Contains(append(groups, os.Getegid()), int(gid))
+	return err != nil || mayChown() || slices.Contains(append(groups, os.Getegid()), int(gid))
 }
 
 func (w *walk) sameContents(ctx context.Context, e *entry) (bool, error) {

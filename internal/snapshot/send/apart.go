@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -30,8 +31,12 @@ func checkDestination(destination string) error {
 		above, _ := filepath.Split(strings.TrimRight(destination, "/"))
 		dir, _ = filepath.EvalSymlinks(above + ".")
 	}
-	if dir, err = filepath.Abs(dir); err != nil {
-		return err
+	if !filepath.IsAbs(dir) {
+		working, err := syscall.Getwd() // Unlike $PWD, it has no links.
+		if err != nil {
+			return err
+		}
+		dir = filepath.Join(working, dir)
 	}
 	live, _, inSnapDir := strings.Cut(dir+"/", "/"+realm.SnapDir+"/")
 	if !inSnapDir {

@@ -44,6 +44,8 @@ func TestSync(t *testing.T) {
 		"an unfinished frame is unfinished on the second site":  testUnfinished,
 		"what cannot be copied or kept is reported":             testProblems,
 		"a request that makes no sense changes nothing":         testRefusals,
+		"a path means the same after cd by a link":              testLinkedWorkingDirectory,
+		"an account that may chown changes no link outside":     testCapableAccount,
 		"a user copies another's linked file only once":         testUsersLinkedFile,
 		"a directory can replace an unfinished file":            testDirectoryForUnfinished,
 		"a relative snapshot is not taken for another shot's":   testRelativeSnapshot,
@@ -73,6 +75,27 @@ func testUsersLinkedFile(t *testing.T, s sites) {
 			t.Errorf("it gave %+v, where %d bytes were due", r, want)
 		}
 	}
+}
+
+func testLinkedWorkingDirectory(t *testing.T, s sites) {
+	shell(t, s.first, fmt.Sprintf(`copy=%q empty=%q
+		mkdir -p assets show/{assets,shot}; echo studio >assets/tree; echo show >show/assets/tree
+		mkdir {assets,show/assets,show/shot}/.snap/monday; ln -s show/shot current; ln -s show/shot/.snap versions
+		(cd current; realmfs mirror --once ../assets "$copy"; cmp ../assets/tree "$copy/tree")
+		cd versions; if realmfs sync "$empty" new; then false; fi; [[ $(ls) == monday ]]`, s.second, s.disk))
+}
+
+func testCapableAccount(t *testing.T, s sites) {
+	shell(t, s.first, `echo private >file; chown 1001:1001 file; chmod 600 file`)
+	syncEqual(t, s.first, s.disk+"/today")
+	shell(t, s.first, `chown 1002 file`)
+	labtest.Shell(t, s.disk, `cp -al today yesterday`)
+	cmd := command(t, s.first, s.disk+"/today")
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Credential: &syscall.Credential{Uid: 1000, Gid: 1000}, AmbientCaps: []uintptr{unix.CAP_CHOWN, unix.CAP_FOWNER, unix.CAP_DAC_OVERRIDE},
+	}
+	check(t, outcome(cmd).err)
+	labtest.Shell(t, s.disk, `[[ $(stat -c %u today/file) == 1002 && $(stat -c %u yesterday/file) == 1001 ]]`)
 }
 
 func testRelativeSnapshot(t *testing.T, s sites) {
