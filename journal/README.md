@@ -785,7 +785,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Half a take is safe after a snapshot that a guess refuses](bug-refused-snapshot-hides-half-a-take.md) | Fixed |
 | [A whole second take is mixed if the first began with smaller frames](bug-whole-take-after-a-fade-in-is-mixed.md) | Fixed |
 | [A first take is mixed if a test frame's task crashes](bug-first-take-with-a-test-frame-and-a-crash-is-mixed.md) | Partly fixed |
-| [A second sync gives a copy another verdict than its original](bug-copy-loses-the-order-of-its-frames.md) | Partly fixed |
+| [A second sync gives a copy another verdict than its original](bug-copy-loses-the-order-of-its-frames.md) | Open |
 | [Half a second take is safe if the old frames were renamed](bug-renamed-frames-hide-half-a-take.md) | Open |
 | [A removed closed directory with subdirectories leaves the shots below its successor unchecked](bug-closed-forerunner-with-subdirectories-refuses-shots.md) | Open |
 | [A first take is mixed if its tasks save twice and one frame ran ahead](bug-denoised-first-take-is-mixed.md) | Open |

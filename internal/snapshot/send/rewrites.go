@@ -116,7 +116,9 @@ func historiesFor(files []original, allNew bool) (changes []history) {
 			files[i].Rewrites += ahead
 		}
 	}
-	ordered := slices.ContainsFunc(files, func(f original) bool { return total(f.Entry) > 0 })
+	ordered := slices.ContainsFunc(files, func(f original) bool {
+		return f.Rewrites != files[0].Rewrites || f.Removals.Count != files[0].Removals.Count
+	})
 	for i, f := range files {
 		late := i > 0 && (len(changes) > 0 || f.copy.WrittenIndex <= files[i-1].copy.WrittenIndex)
 		if wanted, raised := f.wanted(); raised || ordered && late {

@@ -16,7 +16,6 @@ play() {
       log) echo begun >"$dir/render.log" ;;
       remove) rm -f "$frame" ;;
       clear) rm -r "$dir" && mkdir "$dir" ;;
-      sync) realmfs sync "$1" "$1.copy" ;;
       snap) mkdir "$1/.snap/scheduled$((++snapshots))" ;;
       esac
     done
@@ -27,7 +26,7 @@ judged() {
   local shot=$2${BASH_LINENO[0]} top report
   play "$shot" "${@:3}"
   realmfs snapshot create "$shot" look --when-complete --mixed --timeout 1m
-  realmfs sync --workers 1 "$shot" "$shot.copy" # In the order of the names.
+  realmfs sync "$shot" "$shot.copy"
   realmfs snapshot create "$shot.copy" look --when-complete --mixed --timeout 1m
   for top in "$shot" ${COPY-"$shot.copy"}; do
     report=$(realmfs snapshot frames "$top" look --json 2>&1) || true
@@ -55,7 +54,6 @@ judged mixed dirs log,save:{1,2,3,4} clear,log,{die,save}:1
 # Half a take evens out the counts.
 judged mixed flat save:{1,2,3} die,save:4 save:{1,2,3}
 COPY= judged mixed flat save:{1,2,3} cut,snap,save:4 save:{1,2,3}
-judged mixed flat save:{1,2,3} die,sync,save:4 save:{1,2,3}
 judged mixed dirs save:{1,2,3} die,save:4 save:{1,2,3}
 judged mixed dirs clear,save:{1,2,1,2,3,4} clear,clear,save:{3,4}
 
