@@ -9,6 +9,6 @@ Half a take that evened out a mended frame was mixed, and its copy was safe. `mi
 
 **Cause** `historiesFor` (internal/snapshot/send/rewrites.go) restores the order of writing only if the originals' counts differ. Otherwise the copy keeps the order in which its files were copied. That matters if the copy's own counts differ, and to `mixtureByMends`.
 
-**Fix** None. We had no time to try restoring the order whenever an original or a copy has a predecessor.
+**What failed** Restoring the order whenever an original has a predecessor changed no verdict: 12 of 12 half takes stayed safe in the copy, which lacks the snapshot that shows the cut frame. Doing so whenever a copy has one mends the first case, but failed frame-history.sh in 2 of 2 runs.
 
 **Test** internal/lab/e2e/reproducers/testdata/copy-loses-the-order-of-its-frames/run, which is marked. It shows the first case.
