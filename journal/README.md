@@ -920,6 +920,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A finished upgrade was undone by a restore](bug-ops5-finished-upgrade-is-undone-by-a-restore.md) | Fixed |
 | [Repair skips the backup that a recovery keeps](bug-ops5-repair-skips-the-backup-that-a-recovery-keeps.md) | Partly fixed |
 | [A task that has remade its inner live directory is no longer checked there](bug-fix11-task-that-cleans-its-inner-directory-is-never-checked.md) | Open |
+| [A recovery waited for ever for a clone that was under way](bug-recovery-waits-for-a-clone-for-ever.md) | Fixed |
 | [An expired backup was restored without a word](bug-ops5-expired-backup-is-restored-without-a-word.md) | Fixed |
 | [A sent snapshot was recorded as another shot's](bug-lib5-sent-snapshot-gets-another-shots-origin.md) | Fixed |
 | [`sync` failed where a directory took the place of an unfinished file](bug-lib5-sync-fails-where-an-unfinished-file-changes-type.md) | Fixed |

@@ -305,6 +305,34 @@ func TestRestoreFinishesTheRollbackThatWasUnderWayAtTheCut(t *testing.T) {
 	})
 }
 
+func TestRestoreFinishesTheCloneThatWasUnderWayAtTheCut(t *testing.T) {
+	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		render, vault := c.Connect("render"), simdisk.New(DiskCapacity)
+		must(errors.Join(render.FS().Mkdir(ctx, "/shot", 0o755), frames(ctx, render.FS(), "/shot/", 3)))
+		snapshot, err := render.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+		must(err)
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Edits.ID}
+		})
+		cloned := make(chan error)
+		go func() {
+			err := render.Clone(ctx, client.Place{Dir: client.Root, Name: "shot"}, snapshot, client.Place{Dir: client.Root, Name: "copy"}, client.RestoreOptions{})
+			cloned <- err
+		}()
+		time.Sleep(2 * time.Second)
+		_, err = c.createBackup(ctx, vault, "/vault", 1)
+		if must(err); c.NoRestores(ctx) == nil {
+			t.Fatal("no clone was under way")
+		}
+		c.Net.SetHook(nil)
+		must(<-cloned)
+
+		c.destroyMetas()
+		must(errors.Join(c.restoreBackup(ctx, vault, "/vault"), c.awaitRestored(ctx)))
+		must(holds(ctx, c.Connect("viewer").FS(), "/copy/2", "/shot/2"))
+	})
+}
+
 func TestExpiredBackupIsRefused(t *testing.T) {
 	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
 		fs, vault := c.Connect("render").FS(), simdisk.New(DiskCapacity)

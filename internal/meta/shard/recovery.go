@@ -64,7 +64,7 @@ func (m *Machine) checkEra(method uint16, header *pb.Header) error {
 // servedWhileMending admits what the timeline needs to finish a rollback or a clone. Those
 // are its edits, and reads that are made in no session.
 func servedWhileMending(method uint16, header *pb.Header) bool {
-	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Snapshots.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID}
+	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Snapshots.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID, wire.Vacancy.ID}
 	restoring := []uint16{wire.Void.ID, wire.Edits.ID, wire.RecallAhead.ID, wire.Discard.ID}
 	return slices.Contains(restoring, method) || header.Session == 0 && slices.Contains(reads, method)
 }
