@@ -1325,3 +1325,8 @@ A second reader (a model) found that all nine changed patches plant the same bug
 Two patches were made again after that, for [changed walks](bug-steps-repeat-their-round-trips.md), and are still caught.
 
 [The stricter judge](#a-stricter-judge) also took `judgeDelayBeside` out of `areas.go`, and `mayWait` out of `judge_roamers.go`. `judge_late_writers.go` and `judge_mappings.go` now name the holder to `judgeDelay`.
+
+## Clients hear of their losses after a recovery
+
+The loads of `TestBackups` and `TestRecoveries` give up saves just as the metas are lost, and the recovery drops their writes. The tests then required a later `Sync` or change to succeed, which was [the library's bug](bug-lib5-library-sync-confirms-a-lost-write.md).
+Now each client calls `Sync` after each recovery (`hearOfLosses`). Only one that has given up a call may get EIO, and only once. All the old checks stay, and so do the limits, the loads and the seeds.

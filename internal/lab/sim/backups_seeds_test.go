@@ -81,6 +81,8 @@ func (a *archive) load(ctx context.Context) (stop func()) {
 				limited, done := context.WithTimeout(ctx, 5*time.Second)
 				if a.work(limited, c, random) == nil {
 					a.count("operations", 1)
+				} else if limited.Err() != nil {
+					a.gaveUp.Store(c, true)
 				}
 				done()
 			}
@@ -167,6 +169,7 @@ func (a *archive) deleteEverything(ctx context.Context) error {
 }
 
 func (a *archive) loseMetas(ctx context.Context) error {
+	a.gaveUp.Clear()
 	stop := a.load(ctx)
 	time.Sleep(time.Second + upTo(a.random, time.Second))
 	a.destroyMetas()
@@ -184,7 +187,7 @@ func (a *archive) loseMetas(ctx context.Context) error {
 		return err
 	}
 	time.Sleep(5 * time.Second) // The clients hear of the new era.
-	return errors.Join(a.acceptRecovery(ctx), Await(ctx, a.NoRestores))
+	return errors.Join(a.acceptRecovery(ctx), Await(ctx, a.NoRestores), a.hearOfLosses(ctx))
 }
 
 func (a *archive) checkRestored(ctx context.Context) error {

@@ -61,6 +61,7 @@ func testRecoveries(t *testing.T, seeds uint64, options Options) {
 type studio struct {
 	*trial
 	clients []*client.Client
+	gaveUp  sync.Map // Has each client with a call that the latest load has given up.
 
 	// Guarded by trial.mu. The paths are guesses, which a rename or a recovery may outdate.
 	dirs, files []string
@@ -71,6 +72,7 @@ type studio struct {
 }
 
 func (s *studio) loseMetadata(ctx context.Context, random *rand.Rand, crews int) error {
+	s.gaveUp.Clear()
 	working, stop := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -82,6 +84,8 @@ func (s *studio) loseMetadata(ctx context.Context, random *rand.Rand, crews int)
 				limited, cancel := context.WithTimeout(working, 5*time.Second)
 				if s.work(limited, c, random) == nil {
 					s.count("operations", 1)
+				} else if limited.Err() != nil {
+					s.gaveUp.Store(c, true)
 				}
 				cancel()
 			}
@@ -121,7 +125,21 @@ func (s *studio) loseMetadata(ctx context.Context, random *rand.Rand, crews int)
 	s.count("snapshots deleted", int(recovery.DeletedSnapshots))
 	s.count("remains", int(recovery.Remains))
 	s.count("restores stopped", int(recovery.StoppedRestores))
-	return errors.Join(s.acceptAndKeepRemains(ctx), Await(ctx, s.NoRestores))
+	return errors.Join(s.acceptAndKeepRemains(ctx), Await(ctx, s.NoRestores), s.hearOfLosses(ctx))
+}
+
+// hearOfLosses follows a recovery, which drops the writes of a save that was given up. Only such a client may report a loss, and only once.
+func (s *studio) hearOfLosses(ctx context.Context) error {
+	for _, c := range s.clients {
+		err := c.Sync(ctx)
+		if _, gaveUp := s.gaveUp.Load(c); gaveUp && errors.Is(err, syscall.EIO) {
+			err = c.Sync(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func fileID(p string) string { return strings.Split(path.Base(p), "+")[0] }
