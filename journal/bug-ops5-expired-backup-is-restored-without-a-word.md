@@ -13,7 +13,7 @@
 **Fix** A store drops nothing before it has heard as much from the timeline. Notices of releases carry the position of the last change to the list of backups, which stores of ced2b657 wait for too. After a verdict that releases something, a store waits for the shard's position. So the backup is either refused or whole.
 
 **The same lag** If the metas were lost just after `backup create`, no store knew of the backup, and `accept-recovery` expired it without waiting for another. Now `create` waits until most stores have noted it, as a rule for under a second.
-It succeeds all the same after 10 s, since the backup is whole, so a machine that cannot reach the stores keeps that gap. The test is `TestARecoveryKnowsOfABackupThatHasJustBeenMade`.
+It succeeds all the same after 10 s, since the backup is whole, and `accept-recovery` then waits if the timeline has had a backup and no store has noted any list. The gap stays only for a backup that no store has noted, if their last list had none, or the timeline has forgotten it too. The test is `TestARecoveryKnowsOfABackupThatHasJustBeenMade`.
 
 **Test** `TestStoresKeepABackupsDataUntilTheyHaveNotedItsExpiry` in `internal/lab/sim`. It covers the notices, and not the verdicts.
 

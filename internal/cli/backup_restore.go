@@ -139,12 +139,12 @@ func (f *backupRestoreFlags) findLocal(context.Context) error {
 	if len(f.Nodes) == 0 {
 		return fmt.Errorf("cannot restore %s: %w, whose meta nodes are %v", f.Path, backup.ErrForeign, f.Manifest.Roster.Metas)
 	}
-	f.Notes = backup.Notes{}
+	f.Notes, f.ByAddress = backup.Notes{}, backup.Notes{}
 	for _, node := range cluster.Nodes(local.Store) {
 		note, err := store.ReadNote(vfs.Default, cluster.DataDir(node))
 		switch {
 		case err == nil && note.Cluster != 0:
-			f.Notes[node.String()] = note
+			f.Notes[node.String()], f.ByAddress[cluster.Address(node)] = note, note
 		case slices.Contains(f.Manifest.Stores, cluster.Address(node)): // Others had been removed.
 			f.Notes[node.String()] = nil
 		}
@@ -172,6 +172,7 @@ func (f *backupRestoreFlags) findNode(ctx context.Context) error {
 	}
 	f.Nodes = []backup.Node{{Address: f.advertise, Files: vfs.Default, Dir: f.data}}
 	f.Notes = backup.AskStores(ctx, network, f.stores)
+	f.AskHolders(ctx, network)
 	return nil
 }
 

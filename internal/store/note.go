@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -92,7 +93,8 @@ func (s *store) checkLevel() error {
 
 // updateNote comes before the store acts on anything else in a reply of the timeline. It leaves the
 // backups alone while a recovery awaits an operator: nothing is deleted then, so they can still be restored.
-func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Recovery) {
+// Only the reply to a join has the whole map, and a store joins each era.
+func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Recovery, whole *pb.MapChange) {
 	latest := s.router.Cluster()
 	note := &pb.StoreNote{
 		Cluster: s.note.GetCluster(), Backups: s.note.GetBackups(), RosterVersion: s.note.GetRosterVersion(),
@@ -108,8 +110,12 @@ func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Rec
 		note.Backups = backups
 	}
 	if note.First = s.note.GetFirst(); recovery.GetPending() {
-		if note.Repaired = backups; note.Backups == nil && note.First == nil {
+		isNew := note.Backups == nil && s.note.GetLevels() == nil && s.note.GetRepaired() == nil // The disk has noted none of those yet.
+		if note.Repaired = backups; isNew && note.First == nil {
 			note.First = backups
+		}
+		if note.Holders = s.note.GetHolders(); note.First == nil && note.Holders == nil && whole != nil {
+			note.Holders = holdersIn(new(placement.Map).With(whole))
 		}
 	}
 	if proto.Equal(note, s.note) {
@@ -121,4 +127,23 @@ func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Rec
 		return
 	}
 	s.note = note
+}
+
+func holdersIn(cluster *placement.Map) (addresses []string) {
+	duties := cluster.Duties()
+	for _, store := range cluster.Present() {
+		if duties[store.Id] > 0 {
+			addresses = append(addresses, store.Address)
+		}
+	}
+	return addresses
+}
+
+// noteForTimeline leaves out what only a restore needs, and grows with the cluster.
+func (s *store) noteForTimeline() *pb.StoreNote {
+	note := proto.CloneOf(s.note)
+	if note != nil {
+		note.Holders = nil
+	}
+	return note
 }

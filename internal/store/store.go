@@ -268,7 +268,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	s.restores = dir.readNumber(restoresFile)
 	seen := s.witness.seen(timelineGroup)
 	reply, err := s.askToJoin(ctx, &pb.JoinRequest{
-		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce, Note: s.note,
+		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce, Note: s.noteForTimeline(),
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
 	})
 	if err != nil {
@@ -294,7 +294,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	if err := s.checkLevel(); err != nil {
 		return err
 	}
-	s.updateNote(dir, reply.Backups, reply.Recovery)
+	s.updateNote(dir, reply.Backups, reply.Recovery, reply.Map)
 	s.era = reply.Recovery.GetEra()
 	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
@@ -352,7 +352,7 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 			if err := s.checkLevel(); err != nil {
 				return err
 			}
-			s.updateNote(dir, reply.Backups, reply.Recovery)
+			s.updateNote(dir, reply.Backups, reply.Recovery, nil)
 			s.heedRecovery(reply.Recovery)
 			s.noteRestores(dir, reply.Restores)
 			fencedAfter = reply.Position

@@ -84,7 +84,11 @@ func (c *Cluster) prepareRestore(ctx context.Context, vault vfs.FS, from string,
 	for _, store := range c.Stores {
 		stores = append(stores, store.Name+":7200")
 	}
-	return &backups.Restore{Backup: b, Nodes: nodeOf(server), Notes: backups.AskStores(ctx, c.Net.Node("operator"), stores)}, err
+	restore := &backups.Restore{Backup: b, Nodes: nodeOf(server), Notes: backups.AskStores(ctx, c.Net.Node("operator"), stores)}
+	if err == nil {
+		restore.AskHolders(ctx, c.Net.Node("operator"))
+	}
+	return restore, err
 }
 
 // restoreBackup follows the runbook for separate machines. Each then loses power, since

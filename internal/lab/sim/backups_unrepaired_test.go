@@ -68,3 +68,27 @@ func TestARecoveryKnowsOfABackupThatHasJustBeenMade(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryKnowsOfAFirstBackupThatNoStoreHasNoted(t *testing.T) {
+	t.Parallel()
+	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		for _, store := range c.Stores {
+			store.Kill()
+		}
+		vault := simdisk.New(DiskCapacity)
+		_, err := c.createBackup(ctx, vault, "/vault", 1)
+		must(errors.Join(err, c.backUp(0).restore(ctx)))
+		for _, store := range c.Stores {
+			store.Start()
+		}
+		_, err = c.awaitRecovery(ctx)
+		must(err)
+		time.Sleep(10 * time.Second)
+		some, err := backups.AnyRestorable(ctx, c.Net.Node("operator"), Names(c.Metas))
+		if must(err); !some {
+			t.Fatal("accepting the recovery would expire the only backup")
+		}
+		c.destroyMetas()
+		must(c.restoreBackup(ctx, vault, "/vault"))
+	})
+}

@@ -158,10 +158,12 @@ func AnyRestorable(ctx context.Context, network wire.Network, metas []string) (b
 		return false, err
 	}
 	notes := AskStores(ctx, network, storesOf(status))
+	anyList := false // Otherwise the stores were away when the first backup was made, if one was.
 	for _, note := range notes {
 		if wire.LastBackup(note.GetBackups()) != nil {
 			return true, nil
 		}
+		anyList = anyList || note.GetBackups() != nil
 	}
-	return !notes.mostHaveTold() && status.Backups.GetPosition() != 0, nil
+	return !(notes.mostHaveTold() && anyList) && status.Backups.GetPosition() != 0, nil
 }

@@ -534,8 +534,10 @@ type StoreNote struct {
 	Levels        *Levels                `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`                                   // The highest that any roster has had.
 	// While a recovery is pending: the timeline's list. The data of other backups is kept, but is not repaired.
 	Repaired *Backups `protobuf:"bytes,950,opt,name=repaired,proto3" json:"repaired,omitempty"`
-	// The first list that this disk has heard of, if a recovery was pending then. It never got the data of older backups that are not in it.
-	First         *Backups `protobuf:"bytes,951,opt,name=first,proto3" json:"first,omitempty"`
+	// The list with which this disk began, if a recovery was pending then. It never got the data of older backups that are not in it.
+	First *Backups `protobuf:"bytes,951,opt,name=first,proto3" json:"first,omitempty"`
+	// While a recovery is pending, on a disk from before it: the addresses of the stores that had duties when this one first heard of it.
+	Holders       []string `protobuf:"bytes,952,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *StoreNote) GetRepaired() *Backups {
 func (x *StoreNote) GetFirst() *Backups {
 	if x != nil {
 		return x.First
+	}
+	return nil
+}
+
+func (x *StoreNote) GetHolders() []string {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -839,7 +848,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x03(\v2\x1c.realmfs.BackupManifest.PartR\x05parts\x1a4\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\x94\x02\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\xaf\x02\n" +
 	"\tStoreNote\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12*\n" +
 	"\abackups\x18\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\x12\x18\n" +
@@ -847,7 +856,8 @@ const file_backup_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\x12(\n" +
 	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\x12-\n" +
 	"\brepaired\x18\xb6\a \x01(\v2\x10.realmfs.BackupsR\brepaired\x12'\n" +
-	"\x05first\x18\xb7\a \x01(\v2\x10.realmfs.BackupsR\x05first\"[\n" +
+	"\x05first\x18\xb7\a \x01(\v2\x10.realmfs.BackupsR\x05first\x12\x19\n" +
+	"\aholders\x18\xb8\a \x03(\tR\aholders\"[\n" +
 	"\tRetention\x12\x1a\n" +
 	"\bversions\x18\x01 \x01(\x04R\bversions\x12\x18\n" +
 	"\aexpired\x18\x02 \x01(\bR\aexpired\x12\x18\n" +
