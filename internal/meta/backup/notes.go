@@ -165,5 +165,5 @@ func AnyRestorable(ctx context.Context, network wire.Network, metas []string) (b
 		}
 		anyList = anyList || note.GetBackups() != nil
 	}
-	return !(notes.mostHaveTold() && anyList) && status.Backups.GetPosition() != 0, nil
+	return (!notes.mostHaveTold() || !anyList) && status.Backups.GetPosition() != 0, nil
 }
