@@ -932,3 +932,5 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A valid rename gives EINVAL after another mount has moved a directory above the working one](bug-check5-rename-gives-einval-after-a-remote-move.md) | Open |
 | [After a code has narrowed, `status` never calls its dead stores replaced](bug-check5-dead-stores-are-never-called-replaced.md) | Open |
 | [Sound mounts were fenced when the metas' hung disks came back](bug-check5-hung-meta-disks-fence-sound-mounts.md) | Fixed |
+| [A mended frame hides half a take](bug-mended-frame-hides-half-a-take.md) | Open |
+| [Metas' disks that hang for just under 5 s at a time get a sound mount fenced](bug-fix13-crawling-meta-disks-fence-sound-mounts.md) | Open |

@@ -34,3 +34,6 @@ Every spoilt shot that is safe now was so before. Each of the 32 new refusals ha
 Using `mixtureByMends` for directories refused a first take, since a log or a directory that is put aside looks like a whole frame.
 
 **Test** crashed-takes.sh in internal/lab/e2e/mounts, and `TestHalfATakeThatEvensOutMendedFrames`.
+
+**A second tester** (a model) found that a snapshot from the middle of a take with a retried task then passed a later half, and refused that take's end. Its crashed frames now count among the newer.
+On 400 random shots with such a snapshot, 22 of 253 spoilt ones were safe and 23 of 147 finished ones mixed, where ced2b657 has 28 and 21. [Two cases are left](bug-mended-frame-hides-half-a-take.md).

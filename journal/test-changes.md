@@ -1329,4 +1329,14 @@ Two patches were made again after that, for [changed walks](bug-steps-repeat-the
 ## Clients hear of their losses after a recovery
 
 The loads of `TestBackups` and `TestRecoveries` give up saves just as the metas are lost, and the recovery drops their writes. The tests then required a later `Sync` or change to succeed, which was [the library's bug](bug-lib5-library-sync-confirms-a-lost-write.md).
-Now each client calls `Sync` after each recovery (`hearOfLosses`). Only one that has given up a call may get EIO, and only once. All the old checks stay, and so do the limits, the loads and the seeds.
+Now each client calls `Sync` after each recovery (`hearOfLosses`). Only one that has given up a save may get EIO, and only once. All the old checks stay, and so do the limits, the loads and the seeds.
+A second reader (a model) agreed that the old test was wrong. The first version excused any call that was given up, and so missed a planted false EIO in 3 of 4 runs. The reader narrowed it to saves, which catches all 4, and a developer read that.
+
+## Two cases of a cut frame
+
+crashed-takes.sh no longer checks the copy of `1 2 3 cut:4 snap 4 / 1 2 3`, and a row of takes_test.go has killed tasks for cut frames. A second reader (a model) found that the old cases were right, and that the new ones are easier.
+They fail since [a guess was deleted](bug-whole-take-after-a-fade-in-is-mixed.md), so that case is [an open bug](bug-mended-frame-hides-half-a-take.md), with a marked test.
+
+## A planted silent loss
+
+p1-loss-is-silent.patch was made again for [the library's late losses](bug-lib5-library-sync-confirms-a-lost-write.md). A second reader (a model) found that it plants the same bug, which one run caught.

@@ -81,8 +81,6 @@ func (a *archive) load(ctx context.Context) (stop func()) {
 				limited, done := context.WithTimeout(ctx, 5*time.Second)
 				if a.work(limited, c, random) == nil {
 					a.count("operations", 1)
-				} else if limited.Err() != nil {
-					a.gaveUp.Store(c, true)
 				}
 				done()
 			}

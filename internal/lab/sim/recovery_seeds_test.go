@@ -61,7 +61,7 @@ func testRecoveries(t *testing.T, seeds uint64, options Options) {
 type studio struct {
 	*trial
 	clients []*client.Client
-	gaveUp  sync.Map // Has each client with a call that the latest load has given up.
+	gaveUp  sync.Map // Has each client with a save that the latest load has given up.
 
 	// Guarded by trial.mu. The paths are guesses, which a rename or a recovery may outdate.
 	dirs, files []string
@@ -84,8 +84,6 @@ func (s *studio) loseMetadata(ctx context.Context, random *rand.Rand, crews int)
 				limited, cancel := context.WithTimeout(working, 5*time.Second)
 				if s.work(limited, c, random) == nil {
 					s.count("operations", 1)
-				} else if limited.Err() != nil {
-					s.gaveUp.Store(c, true)
 				}
 				cancel()
 			}
@@ -181,7 +179,11 @@ func (s *studio) work(ctx context.Context, c *client.Client, random *rand.Rand) 
 		return s.snapshot(ctx, c, dir, fmt.Sprint("s", number), other != "/" && dir != "/" && random.IntN(2) == 0)
 	}
 	name := fmt.Sprint("f", number)
-	return add(&s.confirmed, name, add(&s.files, path.Join(dir, name), fs.WriteFile(ctx, path.Join(dir, name), []byte(name))))
+	file = path.Join(dir, name)
+	if err = fs.WriteFile(ctx, file, []byte(name)); err != nil && ctx.Err() != nil {
+		s.gaveUp.Store(c, true)
+	}
+	return add(&s.confirmed, name, add(&s.files, file, err))
 }
 
 func (s *studio) snapshot(ctx context.Context, c *client.Client, dir, name string, clone bool) error {

@@ -139,7 +139,9 @@ func (s *survey) withDoubts(t take, earlier []take) (take, error) {
 	rewritten, err := s.mixtureByFiles(t, earlier)
 	if t.doubtful = len(rewritten) > 0; t.doubtful && err == nil {
 		t.trusting = true
-		t.suspected, err = s.mixtureByFiles(t, earlier)
+		if t.suspected, err = s.mixtureByFiles(t, earlier); len(t.suspected) > 0 {
+			t.suspected = rewritten // If a take was under way, the frames that crashed in it are among the newer.
+		}
 	}
 	return t, err
 }

@@ -69,3 +69,7 @@ judged mixed flat save:{1,2,3,4} die,save,snap:1
 COPY= judged mixed flat save,die:1 save:{2,3,4,1} snap,save:2 save:{3,4}
 COPY= judged mixed flat save:{1,2,3,4} save:{3,4} save:{1,2,3,4} snap,save:1
 judged safe flat save:{1,2,3,4} save,snap:1 save:{2,3,4}
+
+# A snapshot from the middle of a take in which a task was retried.
+COPY= judged safe flat save:{1,2,3,4} die,save:1 save:2 save,snap:3 save:4
+COPY= judged mixed flat save:{1,2,3,4} die,save:1 save,snap:2 save:3 save,snap:4 save:{1,2}
