@@ -934,9 +934,3 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Sound mounts were fenced when the metas' hung disks came back](bug-check5-hung-meta-disks-fence-sound-mounts.md) | Fixed |
 | [A mended frame hides half a take](bug-mended-frame-hides-half-a-take.md) | Open |
 | [Metas' disks that hang for just under 5 s at a time get a sound mount fenced](bug-fix13-crawling-meta-disks-fence-sound-mounts.md) | Open |
-| [A backup that has lost its stores is restored without a word, after an older one was tried](bug-fix15-restore-misses-the-loss-of-stores-added-between-backups.md) | Open |
-| [A whole backup is refused after an older one was tried](bug-fix15-whole-backup-is-refused-after-stores-retired-between-backups.md) | Open |
-| [A whole backup from between two recoveries is refused](bug-fix15-whole-backup-is-refused-after-a-second-recovery.md) | Open |
-| [A whole backup is refused if stores have moved during a recovery](bug-fix15-whole-backup-is-refused-beside-stores-at-new-addresses.md) | Open |
-| [`restore --dir` takes stores outside its directory for silent](bug-fix15-whole-backup-is-refused-by-dir-beside-added-stores.md) | Open |
-| [Part of a third take is safe if the other frame crashed in both takes before](bug-fix15-half-a-third-take-is-safe-after-two-retries-of-one-frame.md) | Open |

@@ -74,7 +74,7 @@ And at 35f03d32, where [no open goes by a lease](bug-fix2-rm-follows-an-old-name
 
 So leases now gain such a task almost nothing: it makes 3,015 calls to servers, for 11. Having the shard check the names that a change relied on might win that back, and has not been built.
 
-And at 50c08567. The host kept the cores waiting in the third pair of runs.
+And last at 50c08567. The host kept the cores waiting in the third pair of runs.
 
 | | Mode | ced2b657 | 50c08567 | Ratio of medians |
 |---|---|--:|--:|--:|
@@ -88,21 +88,6 @@ And at 50c08567. The host kept the cores waiting in the third pair of runs.
 | A third task | Leases | 541, 390, 433 | 1,452, 1,468, 1,425 | 3.35 |
 | | Default | 1,194, 1,112, 1,599 | 1,363, 1,279, 1,715 | 1.14 |
 | | Pinned | 37, 36, 43 | 63, 42, 49 | 1.32 |
-
-And at 9cf66410, with the last fixes.
-
-| | Mode | ced2b657 | 9cf66410 | Ratio of medians |
-|---|---|--:|--:|--:|
-| The main job's p99 | Leases | 48, 38, 48 | 56, 59, 68 | 1.24 |
-| | Default | 59, 66, 69 | 61, 63, 59 | 0.92 |
-| Its longest save | Leases | 57, 62, 74 | 93, 82, 100 | 1.50 |
-| | Default | 96, 86, 79 | 79, 89, 79 | 0.93 |
-| A first task | Leases | 569, 686, 734 | 1,304, 1,550, 1,495 | 2.18 |
-| | Default | 1,448, 1,335, 1,473 | 1,575, 1,604, 1,513 | 1.09 |
-| | Pinned | 166, 151, 159 | 168, 195, 180 | 1.13 |
-| A third task | Leases | 417, 465, 444 | 1,340, 1,410, 1,613 | 3.18 |
-| | Default | 1,192, 1,190, 1,486 | 1,303, 1,544, 1,510 | 1.27 |
-| | Pinned | 38, 47, 57 | 48, 60, 51 | 1.09 |
 
 The other large costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
 The fixes were not timed one by one. Each bug's file has its other costs.

@@ -53,19 +53,6 @@ Names that begin with a- are of the fourth check's rig, unchanged. Those with b-
 | Find 6's reproducer, first four runs | | **Void**: a missing key in my script |
 | known | 24 of the project's reproducers of open bugs, once each | 22 still show. fix6-published-shot-is-unchecked-for-others and fix8-open-goes-stale-after-a-chmod-in-a-container said "right"; I did not look into why |
 
-## Repeated after the last fix
-
-The developers ran the extended `again` once at 9cf66410, on eight cores. Its two fault runs passed, with 67 faults. So did 1,298 snapshots under the tester's checker, with 52 faults, and 111 directed checks. Two checks **failed**, for finds 3 and 4, which are open.
-An upgrade from ced2b657 under load, with TLS and coding, had 36 faults and no violation.
-
-## Failures that nobody has explained
-
-A developer (a model) ran the tests with real mounts about a dozen times over, beside other loads. Besides two bugs that are fixed, that gave these, once each:
-
-- `TestACacheOnDiskOutlastsTheMountAndItsOwnDamage`: an unmounted mount still ran after 60 s. Another run's mount namespace may have held it. It passed 48 more runs.
-- `TestAMirrorSendsOnlyWhatHasChanged`: a store exited as it started, with nothing in its log.
-- `TestMounts` under `-race`, with three copies on ten cores: six scripts reached their limit of 3 minutes. The slowest takes 66 s alone.
-
 ## Verdicts
 
 264 rows:
