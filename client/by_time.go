@@ -45,7 +45,7 @@ func (names timeNames) add(snapshots []Snapshot) {
 // Windows gets a time from one directory, and then uses it in the directories below. So no other snapshot
 // may have that time there, even in a directory that came later. Hence the higher directories choose first.
 func (c *Client) snapshotsByTime(ctx context.Context, dir Node) (snapshots []Snapshot, lineage []Node, _ error) {
-	if err := c.climb(ctx, Node{Ino: dir.Ino}, 0, func(attr Attr) { lineage = append(lineage, attr.Node) }); err != nil {
+	if err := c.climb(ctx, dir.Live(), 0, func(attr Attr) { lineage = append(lineage, attr.Node) }); err != nil {
 		return nil, nil, err
 	}
 	slices.Reverse(lineage)

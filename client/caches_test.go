@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,46 @@ func TestACacheGrowsAndShrinksWhenItIsTold(t *testing.T) {
 		w.a.SetCacheBytes(0)
 		w.atMost("bytes cached", uint64(w.a.CachedBytes()), mib)
 		w.holds(w.a, "f", data)
+	})
+}
+
+func TestASweepFreesOnlyTheDataThatNobodyCanReadAgain(t *testing.T) {
+	run(t, func(w *world) {
+		names := []string{"kept", "renamed", "removed", "rewritten", "shot/in-snapshot", "gone/in-snapshot"}
+		for _, dir := range []string{"shot", "gone"} {
+			w.ok(w.b.FS().Mkdir(w.ctx, dir, 0o755))
+		}
+		for i, name := range names {
+			w.save(w.b, name, noise(uint64(i), mib))
+		}
+		for _, dir := range []string{"shot", "gone"} {
+			w.ok(w.b.FS().Mkdir(w.ctx, dir+"/.snap/s", 0o755))
+		}
+		for i, name := range names {
+			w.holds(w.a, strings.Replace(name, "/", "/.snap/s/", 1), noise(uint64(i), mib))
+		}
+		w.ok(w.b.FS().Rename(w.ctx, "renamed", "other", 0))
+		w.save(w.b, "rewritten", noise(9, mib))
+		for _, name := range []string{"removed", "shot/in-snapshot", "gone/in-snapshot"} {
+			w.ok(w.b.FS().Unlink(w.ctx, name))
+		}
+		w.ok(w.b.FS().Rmdir(w.ctx, "gone/.snap/s"))
+		time.Sleep(time.Minute)
+		for _, want := range []int{6, 3, 3} { // The first sweep finds all of them used.
+			w.a.SweepCache(w.ctx)
+			w.equal("MiB cached", uint64(w.a.CachedBytes()/mib), want)
+		}
+		w.equal("fetched again", w.cost(func() {
+			w.holds(w.a, "kept", noise(0, mib))
+			w.holds(w.a, "other", noise(1, mib))
+			w.holds(w.a, "shot/.snap/s/in-snapshot", noise(4, mib))
+		}).FetchedBytes, 0)
+
+		before := w.a.Counters().Calls["glance"]
+		for range 128 {
+			w.a.SweepCache(w.ctx)
+		}
+		w.atMost("glances in 128 sweeps", w.a.Counters().Calls["glance"]-before, 3*7)
 	})
 }
 

@@ -14,10 +14,13 @@
 // not fail. If a call's context ends it returns EINTR, and a change that had
 // entered the log may still take effect. The client checks no permissions.
 //
+// Write, Lock, Task, Origin and a few other types are aliases. 'go doc ./client/internal/save Write' shows the fields of
+// the first. The methods of File that only a mount needs are described there too.
+//
 // # Locks
 //
-// Client.mu comes first. It guards the session with its write log, the tree with its metadata cache,
-// every inode and every File. The other locks are those of the reader and its caches, the pool of
+// The write path is in package save, and owns the lock that comes first. Client borrows it, as Client.mu, for the tree with
+// its metadata cache, for pins, and to plan a read. The other locks are those of the reader and its caches, the pool of
 // stores, the router, each Mirror and the record of the shards' log points. They may be taken with
 // Client.mu held, and whoever holds one of them never takes Client.mu. No lock is held while a call
 // waits for the network, a timer or a channel.
@@ -30,22 +33,20 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/realmfs/realmfs/client/internal/conn"
 	"github.com/realmfs/realmfs/client/internal/diskcache"
+	"github.com/realmfs/realmfs/client/internal/editions"
 	"github.com/realmfs/realmfs/client/internal/reader"
+	"github.com/realmfs/realmfs/client/internal/save"
 	"github.com/realmfs/realmfs/client/internal/site"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/tree"
-	"github.com/realmfs/realmfs/internal/process/workers"
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/activity"
-	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
@@ -62,9 +63,12 @@ type Config struct {
 	Cluster    uint64       // The id of the only cluster to join, or 0 for the one at those addresses.
 	Network    wire.Network // Nil for sockets.
 	Credential string       // The file with which those use TLS; empty for a cluster without.
-	Name       string       // Shown in the list of sessions.
-	CacheBytes int64        // For file data that was read; 0 for 128 MiB. Metadata may take half as much again.
-	DirtyBytes int64        // For writes that are not committed yet; 0 for 64 MiB.
+	// OwnUserOnly keeps a client without TLS from sending anything to a listener on loopback that is neither root's nor its own user's.
+	OwnUserOnly bool
+	Name        string // Shown in the list of sessions.
+	Host        string // The machine's name, for the stamps of the files that it writes.
+	CacheBytes  int64  // For file data that was read; 0 for 128 MiB. Metadata may take half as much again.
+	DirtyBytes  int64  // For writes that are not committed yet; 0 for 64 MiB.
 	// CacheDir, unless it is empty, is a directory on a local disk that also keeps file data that
 	// was read, for this client and for later ones. No other user may be able to change it.
 	CacheDir      string
@@ -95,75 +99,34 @@ type Config struct {
 type Client struct {
 	config  Config
 	ctx     context.Context // Ends when the client stops.
-	cancel  context.CancelFunc
-	tasks   workers.Pool
+	conn    *conn.Conn
 	sockets *transport.Network // Set if the client made its own network.
 	router  *wire.Router
 	stores  *stores.Pool
 	disk    *diskcache.Cache // The reader closes it. Nil for none.
 	reader  *reader.Reader
-	poke    chan struct{} // Asks for a heartbeat now.
-	staging chan struct{} // One token for each object that is being staged.
+
+	committer *save.Committer // The write path.
+
+	editions *editions.Reader
 
 	site    *site.Caches
 	warming *semaphore.Weighted // See maxWarming.
+	asides  asides
 
-	position atomic.Uint64 // The furthest that any server has told of (R3).
-	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
-	witness  witness
-	asides   asides
-	limited  atomic.Bool // The cluster has had a quota.
-	// splitWrites is how many the session's log has, so that Returned need not take mu. It changes under mu.
-	splitWrites atomic.Int64
-
-	// mu guards the fields below, every session with its log, every inode and every File.
+	// mu is the committer's lock, which the tree needs too. It also guards the fields below.
 	// A method whose name ends in Locked expects it held. Such a method keeps it throughout,
-	// unless it takes a context: that one may wait, and gives mu up meanwhile. Outside the
-	// write path, unexported methods that take no context expect it held too.
-	mu        sync.Mutex
-	closed    bool
-	session   *session  // Never nil. It may have ended.
-	barred    error     // Why no session can follow it: the credential has lapsed.
-	beatAt    time.Time // When the last heartbeat that is over, answered or not, began.
-	beatDue   time.Time // When the heartbeat after the last answered one was due.
-	amongMany bool      // The cluster has so many sessions that they space out their heartbeats.
-	space     Space
-	saves     []byte // For the next heartbeat.
-	meter     *activity.Meter
-	counters  Counters
-	changed   signal             // The session, or the room in its log, has changed.
-	answered  [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
-	waiters   waiters
-
-	allowance uint64 // From the last heartbeat, for the next session.
-	freeShare uint64 // The free space, divided among all sessions.
-
-	spaceKnown signal // A heartbeat has set space.
-
-	writeBackMappings func(context.Context)       // See OnFlush.
-	dropPages         func(context.Context, Node) // See OnReclaim.
-	sources           map[*inode]uint64           // What DropSources must drop, with the tick of the latest fill.
-	rolledBack        func(Node)                  // See OnRolledBack.
-
-	writers     map[*File]bool    // The handles that are open for writing in this session.
-	holdUps     map[*File]*holdUp // What keeps the client stuck.
-	lostLocks   lostLocks
-	lateLoss    lateLoss
-	lostSession *session // The latest that was lost, under which a stuck client is listed.
-	losses      uint64   // See Losses.
-	resets      uint64   // How many it has carried out.
-	resetsSaid  uint64   // How many of those the timeline has heard of.
-
-	tree      *tree.Tree[*inode]
-	interests map[realm.Shard]*interest
-	pins      pins
-	shortCut  shortCut
+	// unless it takes a context: that one may wait, and gives mu up meanwhile.
+	mu       *sync.Mutex
+	tree     *tree.Tree[*inode]
+	pins     pins
+	shortCut shortCut
 }
 
 // Connect finds the cluster and opens a session. The context bounds only that.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	return connect(ctx, config, beginning{openDisk: diskcache.Open}, func(c *Client) error {
-		err := c.openFirstSession(ctx)
+		err := c.committer.OpenFirstSession(ctx)
 		c.asides.firstEra = c.Era()
 		return err
 	})
@@ -186,37 +149,44 @@ func connect(ctx context.Context, config Config, how beginning, getSession func(
 	if config.NoReadLeases = !config.takesReadLeases(); config.NoReadLeases {
 		config.Log.Info("relying on no clock, so every call in the live tree asks a server; see --read-leases")
 	}
-	c := &Client{
-		config: config, meter: activity.NewMeter(time.Now()), poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
-		writers:   map[*File]bool{},
-		holdUps:   map[*File]*holdUp{},
-		pins:      pins{bySequence: map[uint64]*heldPin{}},
-		interests: map[realm.Shard]*interest{},
-	}
+	c := &Client{config: config, pins: pins{bySequence: map[uint64]*heldPin{}}}
 	c.tree = newTree(c)
 	if config.Network == nil {
 		var err error
 		if c.sockets, err = transport.Reopen(config.Credential, how.identity); err != nil {
 			return nil, err
 		}
+		c.sockets.OwnUserOnly = config.OwnUserOnly
 		config.Network = c.sockets
 	}
-	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	c.conn = conn.New(ctx)
+	c.ctx = c.conn.Context()
 	node := wire.NewNode(config.Network)
 	node.ReadInBackground(c.TrustsClocks())
-	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
-	c.stores.GivenUp = c.isGivenUp
+	c.stores = stores.NewPool(c.ctx, node, func() { c.committer.BeatSoon() }, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
 	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
-	c.stores.Unreachable = c.tellUnreachable
+	c.committer = save.New(c.saveConfig(), c.conn, c.stores, c.tree)
+	c.mu = c.committer.Mutex()
 	if err := c.start(ctx, node, how, getSession); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
 	return c, nil
 }
 
+func (c *Client) saveConfig() save.Config {
+	config := save.Config{
+		Name: c.config.Name, Host: c.config.Host, DirtyBytes: c.config.DirtyBytes, TrustsClocks: c.TrustsClocks(),
+		Site: c.site, UsesSite: len(c.config.SiteCaches) > 0, Log: c.config.Log,
+	}
+	if tell := c.config.OnSession; tell != nil {
+		config.OnSession = func(session uint64, pass []byte) { tell(SessionKey{c.Cluster(), session, pass}) }
+	}
+	return config
+}
+
 func (c *Client) start(ctx context.Context, node *wire.Node, how beginning, getSession func(*Client) error) (err error) {
 	reading := reader.Config{
-		Count: c.countRead, Fetch: c.fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
+		Count: c.committer.CountRead, Fetch: c.fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.conn.Era}
 	if c.config.CacheDir != "" {
 		reading.Disk, err = how.openDisk(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
 		if err != nil {
@@ -224,28 +194,22 @@ func (c *Client) start(ctx context.Context, node *wire.Node, how beginning, getS
 		}
 	}
 	c.disk, c.reader = reading.Disk, reader.New(c.ctx, reading)
+	c.editions = editions.New(editionsHost{c})
 	node.SetCluster(c.config.Cluster)
 	if c.router, err = wire.DiscoverWorking(ctx, node, c.config.Metas); err != nil {
 		return err
 	}
+	c.conn.Router = c.router
 	if len(c.config.SiteCaches) > 0 {
-		c.tasks.Go(func() { c.site.Watch(c.ctx) })
+		c.conn.Go(func() { c.site.Watch(c.ctx) })
 	}
-	if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
+	if err := c.committer.FetchMap(ctx); err != nil {
 		return fmt.Errorf("fetching the cluster map: %w", err)
 	}
-	return getSession(c)
-}
-
-func (c *Client) openFirstSession(ctx context.Context) error {
-	if err := c.openSession(ctx, newNonce()); err != nil && ctx.Err() != nil {
-		return fmt.Errorf("opening a session: %w; 'realmfs status' says what the cluster waits for", err)
-	} else if err != nil {
-		return fmt.Errorf("opening a session: %w", err)
+	if err := c.router.CheckClientLevel(ctx); err != nil {
+		return err
 	}
-	c.router.OutwaitStrangers()
-	c.tasks.Go(c.keepSession)
-	return nil
+	return getSession(c)
 }
 
 // Close commits the log, ends the session and stops the client. Once the context
@@ -261,42 +225,18 @@ func (c *Client) CloseWithin(ctx context.Context, flush time.Duration) error {
 }
 
 func (c *Client) close(ctx, flushing context.Context) error {
-	c.mu.Lock()
-	if c.closed {
-		c.mu.Unlock()
+	isFirst, err := c.committer.Close(ctx, flushing)
+	if !isFirst {
 		return nil
-	}
-	c.closed = true
-	c.changed.raise()
-	c.leaveUnfinishedLocked()
-	c.session.log.EndSplitWrites()
-	err := interrupted(ctx)
-	if err == nil {
-		err = c.barrierLocked(flushing)
-	}
-	err = c.lateLoss.tellSync(err)
-	s := c.session
-	c.awaitClosesLocked(flushing, s)
-	giveBack := c.giveBack(s)
-	c.giveBackRoomLocked(s)
-	c.abandonLocked(s)
-	c.mu.Unlock()
-
-	if ctx.Err() == nil {
-		giveBack(flushing)
-		_, ending := wire.EndSession.Ask(ctx, c.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Pass: s.pass})
-		if ending != nil && !wire.Is(ending, pb.Failure_FENCED) {
-			err = errors.Join(err, fmt.Errorf("ending the session: %w", ending))
-		}
 	}
 	return errors.Join(err, c.stop())
 }
 
 func (c *Client) stop() error {
 	c.mu.Lock()
-	c.cancel()
+	c.conn.Cancel()
 	c.mu.Unlock()
-	c.tasks.Wait()
+	c.conn.Wait()
 	if c.reader != nil {
 		c.reader.Close()
 	}
@@ -307,35 +247,18 @@ func (c *Client) stop() error {
 	return nil
 }
 
-// spawn starts a task that stop will wait for, unless it is too late for that.
-func (c *Client) spawn(task func()) bool {
-	if c.ctx.Err() != nil {
-		return false
-	}
-	c.tasks.Go(task)
-	return true
-}
-
 // Sync commits everything that is in the log. It also reports the loss of what an interrupted File.Close had left there.
-func (c *Client) Sync(ctx context.Context) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.lateLoss.tellSync(c.syncLocked(ctx))
-}
-
-func (c *Client) syncLocked(ctx context.Context) error {
-	if c.closed {
-		return errClosed
-	}
-	return c.barrierLocked(ctx)
-}
+func (c *Client) Sync(ctx context.Context) error { return c.committer.Sync(ctx) }
 
 // Session returns the id of the latest session.
 func (c *Client) Session() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return uint64(c.session.id)
+	return c.committer.SessionLocked().ID()
 }
+
+// Era names the latest recovery that the client has heard of. It is 0 if there has been none.
+func (c *Client) Era() uint64 { return c.conn.Era() }
 
 // Space is the room for file data, after replication.
 type Space struct {
@@ -345,17 +268,8 @@ type Space struct {
 
 // StatFS returns the cluster's space as of the last heartbeat that gave it. If none has, it waits a little.
 func (c *Client) StatFS(ctx context.Context) (Space, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.space.CapacityBytes == 0 {
-		ctx, cancel := context.WithTimeout(ctx, 3*wire.HeartbeatEvery)
-		defer cancel()
-		_ = c.await(ctx, c.spaceKnown.next()) // df must not hang while the stores are down.
-	}
-	if c.closed {
-		return Space{}, errClosed
-	}
-	return c.space, nil
+	space, err := c.committer.Space(ctx)
+	return Space{FreeBytes: space.FreeBytes, CapacityBytes: space.CapacityBytes}, err
 }
 
 // Counters say what a client has done since it connected.
@@ -372,6 +286,7 @@ type Counters struct {
 	CacheMisses         uint64 `json:"cache_misses"`
 	HedgedReads         uint64 `json:"hedged_reads"`
 	MetaReads           uint64 `json:"meta_reads"`
+	EarlyLookups        uint64 `json:"early_lookups,omitempty"` // Those of MetaReads that were sent beside a renewal.
 	Recalls             uint64 `json:"recalls"`
 	ContextPushes       uint64 `json:"context_pushes"`
 	LastPushUnixNano    int64  `json:"last_push_unix_nano"` // When the newest of those came.
@@ -396,7 +311,12 @@ type Counters struct {
 func (c *Client) Counters() Counters {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	counters, pool := c.counters, c.stores
+	saves, pool := c.committer.CountersLocked(), c.stores
+	counters := Counters{
+		Commits: saves.Commits, Steps: saves.Steps, CrossShardSteps: saves.CrossShardSteps, Restaged: saves.Restaged,
+		MetaReads: saves.MetaReads, Recalls: saves.Recalls, ContextPushes: saves.ContextPushes, LastPushUnixNano: saves.LastPushUnixNano,
+		SessionsLost: saves.SessionsLost, DirtyBytes: saves.DirtyBytes, Stuck: saves.Stuck,
+	}
 	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
 	counters.FetchedBytes, counters.CachedMetadataBytes = pool.FetchedBytes.Load(), c.tree.Cache().Bytes()
@@ -404,7 +324,7 @@ func (c *Client) Counters() Counters {
 	caches := c.reader.Counters()
 	counters.CacheHits, counters.CacheMisses = caches.Hits, caches.Misses
 	counters.CachedBytes, counters.DiskCache = caches.MemoryBytes, caches.Disk
-	counters.DirtyBytes, counters.Stuck = c.session.log.DirtyBytes(), c.stuckLocked()
+	counters.EarlyLookups = c.tree.EarlyLookups
 	counters.Calls = c.router.Node.Sent.ByName()
 	return counters
 }

@@ -31,5 +31,5 @@ func (c *Client) LacksTerm(n Node) bool {
 // goesByNoClock reports whether each read of an open file must ask its shard.
 // Nobody changes a snapshot. A write lease is no proof, since a fence may have ended it.
 func (c *Client) goesByNoClock(n *inode) bool {
-	return c.config.NoReadLeases && n.node.Snapshot == 0
+	return c.config.NoReadLeases && n.ID().Snapshot == 0
 }

@@ -30,7 +30,7 @@ func (n amongMany) Call(ctx context.Context, address string, request wire.Reques
 	return reply, err
 }
 
-// See journal/bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md.
+// See journal/fixed/bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md.
 func TestAnIdleClientOfALargeFarmOutlastsASilentLeader(t *testing.T) {
 	options := sim.Options{Shards: 1, Configure: func(c *client.Config) { c.Network = amongMany{c.Network} }}
 	for name, fault := range map[string]func(net *simnet.Net, leader string){

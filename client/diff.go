@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/conn"
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Change is one line of a diff, and ChangeKind says what happened.
@@ -64,10 +64,7 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 	sequences := []uint64{from, to}
 	if to == 0 {
 		sequences = sequences[:1]
-		c.mu.Lock()
-		err := c.syncLocked(ctx)
-		c.mu.Unlock()
-		if err != nil {
+		if err := c.committer.Commit(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -87,7 +84,7 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 	err := c.compare(compare.Metered(ctx, options.Reserve), at, from, to, func(ctx context.Context, difference *compare.Comparison) (err error) {
 		// It comes first, so that it covers no save that the list lacks.
 		if options.Fingerprint != nil {
-			if *options.Fingerprint, err = difference.Fingerprint(ctx, roster.Level(c.router.Cluster())); err != nil {
+			if *options.Fingerprint, err = difference.Fingerprint(ctx); err != nil {
 				return err
 			}
 		}
@@ -102,7 +99,7 @@ func byInode(test func(dir Attr) bool) func(*pb.Inode) bool {
 		return nil
 	}
 	return func(dir *pb.Inode) bool {
-		return test(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, ACL: ACL(dir.AccessAcl)})
+		return test(Attr{Node: Node{Ino: dir.Ino, Tag: dir.Tag}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, ACL: ACL(dir.AccessAcl)})
 	}
 }
 
@@ -119,9 +116,9 @@ func (c *Client) compare(ctx context.Context, at Place, from, to uint64, use fun
 	case err == nil || errors.As(err, new(syscall.Errno)):
 		return err
 	case c.ctx.Err() != nil:
-		return errClosed
+		return conn.ErrClosed
 	case ctx.Err() != nil:
-		return interrupted(ctx)
+		return conn.Interrupted(ctx)
 	}
 	return fmt.Errorf("%w: %w", err, syscall.EIO)
 }

@@ -9,11 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // draftPrefix and its sequence are what a draft is called in .snap, by the client that has taken it.
@@ -21,12 +19,9 @@ const draftPrefix = "_draft-"
 
 // DraftSnapshot takes a snapshot that no .snap lists, so that the caller can check it before it gets a name (see
 // SnapshotOptions.Draft). Until then it is found only under the Name of the result. It goes with
-// release, or with the session. Of the options only Flush counts. Below format level 3 the error is errors.ErrUnsupported.
+// release, or with the session. Of the options only Flush counts.
 func (c *Client) DraftSnapshot(ctx context.Context, dir Node, options SnapshotOptions) (_ Snapshot, release func(), _ error) {
-	if roster.Level(c.router.Cluster()) < level.Three {
-		return Snapshot{}, nil, errors.ErrUnsupported
-	}
-	c.awaitFinished(ctx)
+	c.committer.AwaitFinished(ctx)
 	_, err := c.withTicket(ctx, dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline, &pb.CreateSnapshotRequest{
 			Ticket: ticket, Snapshot: &pb.Snapshot{Dir: dir.Ino}, FlushNanoseconds: int64(options.Flush), OnlyFlush: true,
@@ -48,9 +43,9 @@ func (c *Client) takeDraft(ctx context.Context, dir uint64) (sequence uint64, re
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for sequence == 0 {
-		s, err := c.admitLocked(ctx)
+		s, err := c.committer.AdmitLocked(ctx, callerOf(ctx))
 		if err == nil && c.pins.sending {
-			err = c.await(ctx, c.pins.sent.next())
+			err = c.await(ctx, c.pins.sent.Next())
 		} else if err == nil {
 			sequence, err = c.sendPinsLocked(ctx, s, &pb.PinChoice{Dir: dir, Draft: true})
 		}
@@ -58,7 +53,7 @@ func (c *Client) takeDraft(ctx context.Context, dir uint64) (sequence uint64, re
 			return 0, nil, err
 		}
 	}
-	c.heard(sequence) // No shard then answers before it has the draft.
+	c.conn.Heard(sequence) // No shard then answers before it has the draft.
 	pin := c.pins.bySequence[sequence]
 	*pin = heldPin{draftOf: dir, users: 1}
 	return sequence, sync.OnceFunc(func() {

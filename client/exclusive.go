@@ -43,7 +43,7 @@ func (c *Client) ExclusiveTogether(ctx context.Context, sequences []uint64) (uin
 // OnlyInSnapshots returns the bytes of file data below a directory that snapshots hold, and no live
 // file. It includes the snapshots of ancestors and of subdirectories, and counts as Exclusive does.
 func (c *Client) OnlyInSnapshots(ctx context.Context, dir Node) (uint64, error) {
-	if err := c.checkLiveDir(dir); err != nil {
+	if err := c.checkLiveDir(ctx, dir); err != nil {
 		return 0, err
 	}
 	totals, err := c.exclusive(ctx, &pb.ExclusiveRequest{Below: dir.Ino})
@@ -99,7 +99,7 @@ type sharedVersion struct {
 func (c *Client) exclusiveOn(ctx context.Context, shard realm.Shard, request *pb.ExclusiveRequest) (map[uint64]uint64, error) {
 	found, shared := map[uint64]uint64{}, map[reader.VersionKey]sharedVersion{}
 	sequences := wire.FiguresOf(request)
-	request.Header = c.header(shard, nil)
+	request.Header = c.conn.Header(shard)
 	for more := true; more; more = len(request.Resume) > 0 {
 		reply, err := ask(ctx, c, wire.Exclusive, shard, request)
 		if err != nil {

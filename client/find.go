@@ -57,6 +57,16 @@ func (c *Client) FindSnapshot(ctx context.Context, dir Node, name string) (Snaps
 	return Snapshot{}, &Ambiguous{candidates}
 }
 
+// HasPredecessor applies FindSnapshot's rule to a snapshot that holds a directory. It reports whether
+// that is an ancestor's, in which something else had the directory's path.
+func (c *Client) HasPredecessor(ctx context.Context, dir Node, in Snapshot) (bool, error) {
+	if in.Dir == dir.Ino {
+		return false, nil
+	}
+	found, err := c.predecessors(ctx, dir, in.OwnName())
+	return slices.ContainsFunc(found, func(other Candidate) bool { return other.Snapshot.Sequence == in.Sequence }), err
+}
+
 // predecessors finds the snapshots of a name in which the present way to a directory,
 // from any of its ancestors, leads to something else.
 func (c *Client) predecessors(ctx context.Context, dir Node, name string) (found []Candidate, _ error) {

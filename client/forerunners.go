@@ -45,7 +45,7 @@ type succession struct {
 func (c *Client) successions(ctx context.Context, dir Node, ancestors int) (all []succession, _ error) {
 	var way []string
 	var arrived uint64
-	for dir = (Node{Ino: dir.Ino}); len(way) <= ancestors; {
+	for dir = dir.Live(); len(way) <= ancestors; {
 		var record *pb.Inode
 		if err := c.inspect(ctx, dir, Latest, func(n *inode) { record = n.Record() }); err != nil {
 			return all, unlessAbsent(err)

@@ -164,6 +164,21 @@ func TestAForwarderThatFailsCostsOneShortDelay(t *testing.T) {
 	}
 }
 
+// The forwarder takes 170 ms to pass a write on, where 90 ms of silence would have it given up.
+func TestAForwarderOnABusyLinkIsNotGivenUp(t *testing.T) {
+	runWith(t, oneGroup, func(w *world) {
+		for _, store := range w.Stores {
+			w.Net.Throttle(store.Name, 12*mib)
+		}
+		w.Net.Throttle("a", 1000*mib) // What the client sends then passes only its own link.
+		sent, frame := w.countBulk(nil), noise(1, mib)
+		w.save(w.a, "frame", frame)
+		time.Sleep(time.Second)
+		w.equal("bytes sent", sent.Load(), len(frame))
+		w.holds(w.b, "frame", frame)
+	})
+}
+
 // The store answers pings and its own writes at once, and is never slow enough to be given up.
 func TestASlowForwarderIsUsedOnce(t *testing.T) {
 	runWith(t, oneGroup, func(w *world) {

@@ -8,6 +8,8 @@ import (
 	"path"
 	"strings"
 	"syscall"
+
+	"github.com/realmfs/realmfs/client/internal/tree"
 )
 
 // maxWalks bounds how often a call starts again.
@@ -31,6 +33,11 @@ func (c *Client) FSAt(root Node) *FS { return &FS{c, root} }
 // walk looks up all but the last name of a path. The root has no name.
 func (f *FS) walk(ctx context.Context, p string) (Place, error) {
 	names := strings.Split(path.Clean("/" + p)[1:], "/")
+	if walk := tree.WalkIn(ctx); walk != nil {
+		f.client.expectWay(walk, f.root, names[:len(names)-1])
+		defer func(skips bool) { walk.SkipsTimes = skips }(walk.SkipsTimes)
+		walk.SkipsTimes = true
+	}
 	at := Place{Dir: f.root, Name: names[0]}
 	for _, next := range names[1:] {
 		attr, err := f.client.Lookup(ctx, at)
@@ -54,6 +61,14 @@ func (f *FS) forChange(ctx context.Context) context.Context {
 	return new(f.client.BeginWalk(f.root)).Context(ctx)
 }
 
+// forPath returns the context of one try at a path. Without it, a client that relies on no clock would take a round trip for each step.
+func (f *FS) forPath(ctx context.Context) context.Context {
+	if f.client.TrustsClocks() || tree.WalkIn(ctx) != nil {
+		return ctx
+	}
+	return new(f.client.BeginWalk(f.root)).Context(ctx)
+}
+
 // retry walks a path again if what it led to was removed before the operation ran.
 func retry(op, p string, try func() error) error {
 	err := try()
@@ -66,14 +81,15 @@ func retry(op, p string, try func() error) error {
 	return nil
 }
 
-// at runs an operation on the place of a path. For the root it gives an errno.
-func (f *FS) at(ctx context.Context, op, p string, root syscall.Errno, do func(Place) error) error {
+// at runs an operation on the place of a path, and gives it the context for any further steps. For the root it gives an errno.
+func (f *FS) at(ctx context.Context, op, p string, root syscall.Errno, do func(context.Context, Place) error) error {
 	return retry(op, p, func() error {
-		at, err := f.place(ctx, p, root)
+		steps := f.forPath(ctx)
+		at, err := f.place(steps, p, root)
 		if err != nil {
 			return err
 		}
-		return do(at)
+		return do(steps, at)
 	})
 }
 
@@ -97,6 +113,7 @@ func (f *FS) on(ctx context.Context, op, p string, do func(Attr) error) error {
 }
 
 func (f *FS) resolve(ctx context.Context, p string) (Attr, error) {
+	ctx = f.forPath(ctx)
 	at, err := f.walk(ctx, p)
 	if err != nil {
 		return Attr{}, err
@@ -122,8 +139,8 @@ func (f *FS) Stat(ctx context.Context, p string) (attr Attr, err error) {
 // Open opens a regular file, with the flags of OpenOptions.
 func (f *FS) Open(ctx context.Context, p string, flags int, perm uint32) (file *File, err error) {
 	ctx = f.forChange(ctx) // Even a reader can take a lock, or change the file's node.
-	err = f.at(ctx, "open", p, syscall.EISDIR, func(at Place) (err error) {
-		file, err = f.client.Open(ctx, at, OpenOptions{Flags: flags, Mode: perm})
+	err = f.at(ctx, "open", p, syscall.EISDIR, func(steps context.Context, at Place) (err error) {
+		file, err = f.client.Open(steps, at, OpenOptions{Flags: flags, Mode: perm})
 		return err
 	})
 	return file, err
@@ -131,9 +148,9 @@ func (f *FS) Open(ctx context.Context, p string, flags int, perm uint32) (file *
 
 // ReadFile returns the contents of a file as they were at one moment.
 func (f *FS) ReadFile(ctx context.Context, p string) (data []byte, err error) {
-	err = f.at(ctx, "read", p, syscall.EISDIR, func(at Place) error {
+	err = f.at(ctx, "read", p, syscall.EISDIR, func(steps context.Context, at Place) error {
 		var size uint64
-		file, err := f.client.Open(ctx, at, OpenOptions{Check: func(_ *File, attr Attr) error { size = attr.Size; return nil }})
+		file, err := f.client.Open(steps, at, OpenOptions{Check: func(_ *File, attr Attr) error { size = attr.Size; return nil }})
 		if err != nil {
 			return err
 		}
@@ -160,8 +177,8 @@ func (f *File) readAll(ctx context.Context, size uint64) ([]byte, error) {
 // WriteFile creates or truncates a file, writes it and closes it.
 func (f *FS) WriteFile(ctx context.Context, p string, data []byte) error {
 	ctx = f.forChange(ctx)
-	return f.at(ctx, "write", p, syscall.EISDIR, func(at Place) error {
-		file, err := f.client.Open(ctx, at, OpenOptions{Flags: os.O_WRONLY | os.O_CREATE | os.O_TRUNC, Mode: 0o644})
+	return f.at(ctx, "write", p, syscall.EISDIR, func(steps context.Context, at Place) error {
+		file, err := f.client.Open(steps, at, OpenOptions{Flags: os.O_WRONLY | os.O_CREATE | os.O_TRUNC, Mode: 0o644})
 		if err != nil {
 			return err
 		}
@@ -176,7 +193,7 @@ func (f *FS) ReadDir(ctx context.Context, p string) (entries []Entry, err error)
 		entries = nil
 		var rolledBack uint64
 		for after := ""; ; after = entries[len(entries)-1].Name {
-			page, err := f.client.List(ctx, dir.Node, after, 0, false)
+			page, err := f.client.ListNames(ctx, dir.Node, after, 0, false)
 			if err == nil && after != "" && page.RolledBack != rolledBack {
 				return syscall.ESTALE // Start again.
 			}
@@ -191,7 +208,7 @@ func (f *FS) ReadDir(ctx context.Context, p string) (entries []Entry, err error)
 
 func (f *FS) make(ctx context.Context, op, p string, spec Spec) error {
 	ctx = f.forChange(ctx)
-	return f.at(ctx, op, p, syscall.EEXIST, func(at Place) error {
+	return f.at(ctx, op, p, syscall.EEXIST, func(_ context.Context, at Place) error {
 		_, err := f.client.Make(ctx, at, spec)
 		return err
 	})
@@ -236,13 +253,13 @@ func (f *FS) Readlink(ctx context.Context, p string) (target string, err error) 
 // Unlink removes a name that is no directory.
 func (f *FS) Unlink(ctx context.Context, p string) error {
 	ctx = f.forChange(ctx)
-	return f.at(ctx, "unlink", p, syscall.EISDIR, func(at Place) error { return f.client.Remove(ctx, at, false) })
+	return f.at(ctx, "unlink", p, syscall.EISDIR, func(_ context.Context, at Place) error { return f.client.Remove(ctx, at, false) })
 }
 
 // Rmdir removes an empty directory or, in a .snap, a snapshot.
 func (f *FS) Rmdir(ctx context.Context, p string) error {
 	ctx = f.forChange(ctx)
-	return f.at(ctx, "rmdir", p, syscall.EBUSY, func(at Place) error { return f.client.Remove(ctx, at, true) })
+	return f.at(ctx, "rmdir", p, syscall.EBUSY, func(_ context.Context, at Place) error { return f.client.Remove(ctx, at, true) })
 }
 
 // RemoveAll removes a tree, if there is one. It deletes no snapshots, and refuses the root, which an empty path also means.
@@ -282,8 +299,8 @@ func (f *FS) removeTree(ctx context.Context, p string, isDir bool) error {
 // Rename moves a name.
 func (f *FS) Rename(ctx context.Context, from, to string, flags RenameFlags) error {
 	ctx = f.forChange(ctx)
-	return f.at(ctx, "rename", from, syscall.EBUSY, func(source Place) error {
-		target, err := f.place(ctx, to, syscall.EBUSY)
+	return f.at(ctx, "rename", from, syscall.EBUSY, func(steps context.Context, source Place) error {
+		target, err := f.place(steps, to, syscall.EBUSY)
 		if err != nil {
 			return err
 		}
@@ -295,7 +312,7 @@ func (f *FS) Rename(ctx context.Context, from, to string, flags RenameFlags) err
 func (f *FS) Link(ctx context.Context, existing, p string) error {
 	ctx = f.forChange(ctx)
 	return f.on(ctx, "link", existing, func(source Attr) error {
-		at, err := f.place(ctx, p, syscall.EEXIST)
+		at, err := f.place(f.forPath(ctx), p, syscall.EEXIST)
 		if err == nil {
 			_, err = f.client.Link(ctx, source.Node, at)
 		}

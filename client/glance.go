@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
+	"github.com/realmfs/realmfs/client/internal/save"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -16,8 +18,8 @@ type Glimpse struct {
 	Size     uint64
 	UID, GID uint32
 
-	known   version // Of the contents that the client has seen.
-	changed bool    // The shard has others.
+	known   save.Version // Of the contents that the client has seen.
+	changed bool         // The shard has others.
 }
 
 // Shows reports whether the copy seems to have the contents of which there has been a glimpse.
@@ -27,49 +29,52 @@ func (m *Mirror) Shows(g Glimpse) bool { return !g.changed && m.Holds(Attr{versi
 // several goroutines, as the shards answer. It leaves out the files that are gone, and those whose shard fails or is too late.
 func (c *Client) Glance(ctx context.Context, files []Node, see func(Glimpse)) {
 	var written []Glimpse
-	others := map[realm.Shard][]uint64{}
+	others := map[realm.Shard][]Node{}
 	c.mu.Lock()
 	for _, file := range files {
-		if n := c.tree.Known(file.id()); n != nil && len(n.changes) > 0 { // Its shard is behind.
+		if n := c.tree.Known(file.id()); n != nil && n.HasChanges() { // Its shard is behind.
 			attr := c.attr(n)
 			written = append(written, Glimpse{Node: file, Size: attr.Size, UID: attr.UID, GID: attr.GID, known: attr.version})
 		} else {
-			others[file.shard()] = append(others[file.shard()], file.Ino)
+			others[file.shard()] = append(others[file.shard()], file)
 		}
 	}
 	c.mu.Unlock()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for shard, inos := range others {
-		calls.Go(func() { c.glanceAt(ctx, shard, inos, see) })
+	for shard, some := range others {
+		calls.Go(func() { c.glanceAt(ctx, shard, some, see) })
 	}
 	for _, glimpse := range written {
 		see(glimpse)
 	}
 }
 
-func (c *Client) glanceAt(ctx context.Context, shard realm.Shard, inos []uint64, see func(Glimpse)) {
-	for some := range slices.Chunk(inos, wire.MaxFilesPerGlance) {
-		c.mu.Lock()
-		header := c.header(shard, c.session)
-		c.mu.Unlock()
-		reply, err := ask(ctx, c, wire.Glance, shard, &pb.GlanceRequest{Header: header, Inos: some})
+func (c *Client) glanceAt(ctx context.Context, shard realm.Shard, files []Node, see func(Glimpse)) {
+	asked := map[uint64][]Node{} // Each is given back as it came, since the client may not know its tag.
+	for _, file := range files {
+		asked[file.Ino] = append(asked[file.Ino], file)
+	}
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(asked)), wire.MaxFilesPerGlance) {
+		reply, err := ask(ctx, c, wire.Glance, shard, &pb.GlanceRequest{Header: c.sessionHeader(shard), Inos: some})
 		if err != nil {
 			return
 		}
 		for _, file := range reply.Files {
-			see(c.glimpseOf(file))
+			for _, node := range asked[file.Ino] {
+				see(c.glimpseOf(node, file))
+			}
 		}
 	}
 }
 
 // glimpseOf takes Client.mu.
-func (c *Client) glimpseOf(file *pb.GlanceReply_File) Glimpse {
+func (c *Client) glimpseOf(node Node, file *pb.GlanceReply_File) Glimpse {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	g := Glimpse{Node: Node{Ino: file.Ino}, Size: file.Size, UID: file.Uid, GID: file.Gid}
+	g := Glimpse{Node: node, Size: file.Size, UID: file.Uid, GID: file.Gid}
 	if n := c.tree.Known(g.Node.id()); n != nil {
-		g.known, g.changed = c.versionOf(n), file.Generation != 0 && file.Generation != n.Record().GetGeneration()
+		g.known, g.changed = c.committer.VersionLocked(n), file.Generation != 0 && file.Generation != n.Record().GetGeneration()
 	}
 	return g
 }

@@ -23,7 +23,7 @@ func (c *Client) Guards(ctx context.Context, dir Node, snapshot Snapshot) (guard
 		return nil, nil
 	}
 	passed := map[uint64]Attr{}
-	if err := c.climb(ctx, Node{Ino: dir.Ino}, 0, func(attr Attr) { passed[attr.Node.Ino] = attr }); err != nil {
+	if err := c.climb(ctx, dir.Live(), 0, func(attr Attr) { passed[attr.Node.Ino] = attr }); err != nil {
 		return nil, err
 	}
 	shown := cmp.Or(snapshot.Forerunner, dir.Ino)
@@ -60,7 +60,7 @@ func (c *Client) climb(ctx context.Context, dir Node, top uint64, visit func(Att
 		if dir.Ino == top || len(parents) == 0 {
 			return nil
 		}
-		dir.Ino = parents[0]
+		dir = dir.beside(parents[0])
 	}
 	return syscall.ELOOP
 }

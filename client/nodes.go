@@ -4,13 +4,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/client/internal/save"
 	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // Node names an inode in the live tree (Snapshot 0) or in a snapshot. A call on a
 // node of a deleted snapshot gives ESTALE, unless the answer is still cached.
+// The Nodes that clients give for one inode are equal.
 type Node struct {
 	Snapshot uint64
 	Ino      uint64
@@ -18,6 +21,9 @@ type Node struct {
 	SnapDir bool
 	// ByTime, with SnapDir, marks .snap/_by-time, where the same snapshots are named by their times.
 	ByTime bool `json:",omitzero"`
+	// Tag tells a live inode from another that has got its number after the cluster has lost the first. A call on
+	// the lost one gives ESTALE. A Node that is made without it means whatever has the number, and Stat gives the whole one.
+	Tag uint64 `json:",omitzero"`
 }
 
 // Root is the top directory.
@@ -29,13 +35,17 @@ func (n Node) IsDir() bool { return realm.Ino(n.Ino).IsDir() }
 // ReadOnly reports whether the node is in a snapshot, or is a .snap.
 func (n Node) ReadOnly() bool { return n.Snapshot != 0 || n.SnapDir }
 
+// Live returns the node itself in the live tree, or the directory of a .snap.
+func (n Node) Live() Node { return Node{Ino: n.Ino, Tag: n.tag()} }
+
 func (n Node) shard() realm.Shard { return realm.Ino(n.Ino).Shard() }
 
 func (n Node) id() tree.ID { return tree.ID{Snapshot: n.Snapshot, Ino: n.Ino} }
 
-func nodeOf(id tree.ID) Node { return Node{Snapshot: id.Snapshot, Ino: id.Ino} }
+// numbered returns a Node without a tag.
+func numbered(id tree.ID) Node { return Node{Snapshot: id.Snapshot, Ino: id.Ino} }
 
-// beside returns another inode of the same tree.
+// beside returns another inode of the same tree, without its tag.
 func (n Node) beside(ino uint64) Node { return Node{Snapshot: n.Snapshot, Ino: ino} }
 
 // Place is a name in a directory.
@@ -75,44 +85,25 @@ type Attr struct {
 	Dirty      bool
 	// Writing means that some client has made or changed the file, and has yet to close it.
 	Writing bool
-	// Rewrites counts how often the committed contents under the file's name have been replaced.
-	// ReplacedSize is the size of the last of them, or 0 if their writer had not finished.
-	Rewrites     uint32
-	ReplacedSize uint64
-	// WrittenIndex orders the files of one shard by when their contents were committed. It is 0 for old files.
-	WrittenIndex uint64
 	// Expires is until when the caller may cache it.
 	Expires time.Time
 
-	version    version // For a Mirror.
-	removals   Removals
-	amendments Amendments
+	version    save.Version // For a Mirror.
+	history    History
+	abandoned  bool
+	provenance Provenance
+	rolledBack uint64
 }
 
-// Amendments tells of the changes that have left a part of a file as it was.
-type Amendments struct {
-	WrittenMtime  int64  // Its mtime before the small ones since its WrittenIndex, such as to a header, or 0 if there were none.
-	Patches       uint32 `json:",omitzero"` // How many handles have overwritten a part of it since it was last rewritten.
-	UnpatchedSize uint64 `json:",omitzero"` // Before the first of those.
-	PatchedIndex  uint64 // Places the last of those among the shard's values of WrittenIndex, or is 0.
-}
+// Abandoned reports whether a writer died, was cut off or was refused a change before it had closed
+// the file, and nobody has rewritten that since. Writing is then set too.
+func (a Attr) Abandoned() bool { return a.abandoned }
 
-// Amendments is zero for those that were made before format level 3.
-func (a Attr) Amendments() Amendments { return a.amendments }
+// History tells when the newest finished contents were written that a name has lost, and whether its file has been patched.
+type History = wire.History
 
-// Removals tells of the files that had a file's name before it, and were removed.
-type Removals struct {
-	Count uint32 // It takes in their rewrites.
-	Index uint64 // Places the last removal among the shard's values of WrittenIndex. It is 0 if that is unknown.
-	Time  int64  // Of the last removal, if that was of a directory or of another shard's file, and otherwise 0.
-	// Previous is when the last contents under its name were written, however they went, or 0 if that is unknown.
-	Previous int64
-	// EarlierSize is that of the largest finished contents before the last, however they went.
-	EarlierSize uint64
-}
-
-// Removals is zero for a file that got its name before format level 3. ReplacedSize counts those files too.
-func (a Attr) Removals() Removals { return a.removals }
+// History covers what has been committed.
+func (a Attr) History() History { return a.history }
 
 // IsDir reports whether the node is a directory.
 func (a Attr) IsDir() bool { return a.Node.IsDir() }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,6 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/client/internal/conn"
+	"github.com/realmfs/realmfs/client/internal/save"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -25,11 +30,11 @@ const (
 type pins struct {
 	bySequence map[uint64]*heldPin
 	sending    bool // A request is under way. Each lists all the pins, so they go one at a time.
-	sent       signal
-	number     uint64   // Of the latest request.
-	holder     *session // The latest in which one was answered.
-	untold     bool     // The timeline's list may differ from bySequence.
-	tending    bool     // tendPins runs.
+	sent       conn.Signal
+	number     uint64        // Of the latest request.
+	holder     *save.Session // The latest in which one was answered.
+	untold     bool          // The timeline's list may differ from bySequence.
+	tending    bool          // tendPins runs.
 }
 
 type heldPin struct {
@@ -48,17 +53,30 @@ type heldPin struct {
 //
 // It needs only the right to read. The error is EDQUOT if the client, or its credential, holds too many.
 func (c *Client) Pin(ctx context.Context, dir Node, except ...uint64) (pinned Node, release func(), _ error) {
+	pinned, _, release, err := c.PinAt(ctx, dir, except...)
+	return pinned, release, err
+}
+
+// PinAt is Pin that also returns a position, like NoteTask's. The snapshot is no older than that.
+func (c *Client) PinAt(ctx context.Context, dir Node, except ...uint64) (pinned Node, position uint64, release func(), _ error) {
 	if !dir.IsDir() {
-		return Node{}, nil, syscall.ENOTDIR
+		return Node{}, 0, nil, syscall.ENOTDIR
 	} else if dir.ReadOnly() {
-		return Node{}, nil, syscall.EINVAL
+		return Node{}, 0, nil, syscall.EINVAL
 	}
-	c.awaitFinished(ctx) // The word of a close would otherwise change the tree just afterwards.
+	c.committer.AwaitFinished(ctx) // The word of a close would otherwise change the tree just afterwards.
 	find := &pb.FindPinRequest{Dir: dir.Ino, Except: except[:min(len(except), wire.MaxPinExceptions)]}
+	var checking errgroup.Group // Finding a pin changes nothing, so it need not wait for this.
+	checking.Go(func() error { return c.checkTag(ctx, dir) })
 	choice, err := ask(ctx, c, wire.FindPin, realm.Timeline, find)
-	if err != nil {
-		return Node{}, nil, err
+	if err := cmp.Or(checking.Wait(), err); err != nil {
+		return Node{}, 0, nil, err
 	}
+	pinned, release, err = c.pinChosen(ctx, dir, find, choice)
+	return pinned, choice.Position, release, err
+}
+
+func (c *Client) pinChosen(ctx context.Context, dir Node, find *pb.FindPinRequest, choice *pb.PinChoice) (pinned Node, release func(), _ error) {
 	c.expectReads(Node{Snapshot: choice.Unchanged, Ino: dir.Ino})
 	sequence, release, err := c.usePin(ctx, choice)
 	for errors.Is(err, syscall.EAGAIN) {
@@ -78,19 +96,12 @@ func (c *Client) Pin(ctx context.Context, dir Node, except ...uint64) (pinned No
 	return Node{Snapshot: sequence, Ino: dir.Ino}, release, nil
 }
 
-// expectReads lists a pinned directory while its task starts. It takes Client.mu.
-func (c *Client) expectReads(dir Node) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.tree.ExpectReads(dir.id())
-}
-
 // usePin counts a user of a pin that the choice allows. It takes Client.mu.
 func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uint64, release func(), _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
-		s, err := c.admitLocked(ctx)
+		s, err := c.committer.AdmitLocked(ctx, callerOf(ctx))
 		if err != nil {
 			return 0, nil, err
 		}
@@ -98,7 +109,7 @@ func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uin
 			return sequence, c.addPinUserLocked(c.pins.bySequence[sequence]), nil
 		}
 		if c.pins.sending {
-			err = c.await(ctx, c.pins.sent.next())
+			err = c.await(ctx, c.pins.sent.Next())
 		} else {
 			_, err = c.sendPinsLocked(ctx, s, choice)
 		}
@@ -115,6 +126,11 @@ func (c *Client) addPinUserLocked(pin *heldPin) (release func()) {
 		defer c.mu.Unlock()
 		pin.users, pin.lastUsed = pin.users-1, time.Now()
 	})
+}
+
+// areSettledIn reports whether the timeline knows all that the client holds, and counts it for the session.
+func (p *pins) areSettledIn(s *save.Session) bool {
+	return !p.sending && !p.untold && (p.holder == s || len(p.bySequence) == 0)
 }
 
 // chosen returns the newest that a choice allows, or 0.
@@ -138,7 +154,7 @@ func (p *pins) dropIdle(test func(sequence uint64, pin *heldPin) bool) {
 }
 
 // sendPinsLocked tells the timeline what the client holds, and takes one more pin unless take is nil. No other request may be under way.
-func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinChoice) (taken uint64, _ error) {
+func (c *Client) sendPinsLocked(ctx context.Context, s *save.Session, take *pb.PinChoice) (taken uint64, _ error) {
 	p := &c.pins
 	if take != nil { // No later task will choose an outdated pin, and none that only lingers may keep this one out.
 		full := len(p.bySequence) >= wire.MaxSessionPins
@@ -148,20 +164,20 @@ func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinCho
 	}
 	p.number++
 	request := &pb.HoldPinsRequest{
-		Ticket:    &pb.Ticket{Session: uint64(s.id), Pass: s.pass, Number: p.number, Oldest: p.number},
+		Ticket:    s.Ticket(p.number),
 		Sequences: slices.Sorted(maps.Keys(p.bySequence)), Take: take,
 	}
 	if p.holder != nil && p.holder != s {
-		request.Former = &pb.Ticket{Session: uint64(p.holder.id), Pass: p.holder.pass}
+		request.Former = p.holder.Ticket(0)
 	}
-	p.sending, p.untold, p.tending = true, false, p.tending || c.spawn(c.tendPins)
+	p.sending, p.untold, p.tending = true, false, p.tending || c.conn.Go(c.tendPins)
 	c.mu.Unlock()
 	holds, err := ask(ctx, c, wire.HoldPins, realm.Timeline, request)
 	c.mu.Lock()
 	p.sending, p.untold = false, p.untold || err != nil
-	p.sent.raise()
+	p.sent.Raise()
 	if wire.Is(err, pb.Failure_FENCED) {
-		c.loseLocked(s, err)
+		s.LoseLocked(err)
 		return 0, nil
 	} else if err != nil {
 		return 0, err
@@ -184,8 +200,8 @@ func (c *Client) tendPins() {
 		p.dropIdle(func(sequence uint64, pin *heldPin) bool {
 			return time.Since(pin.lastUsed) >= PinLinger || p.chosen(&pb.PinChoice{Dir: pin.dir, Position: sequence}) != 0
 		})
-		if s := c.session; !p.sending && !s.ended && (p.untold || p.holder != s) {
-			_, _ = c.sendPinsLocked(s.ctx, s, nil) // After a failure the list stays untold.
+		if s := c.committer.SessionLocked(); !p.sending && !s.HasEndedLocked() && (p.untold || p.holder != s) {
+			_, _ = c.sendPinsLocked(s.Context(), s, nil) // After a failure the list stays untold.
 		}
 		p.tending = p.sending || p.untold || len(p.bySequence) > 0
 		tending = p.tending

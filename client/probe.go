@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/conn"
 	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -20,7 +22,7 @@ func (f *File) Probe(ctx context.Context, offset uint64) error {
 	var backoff wire.Backoff
 	var absence stores.Absence
 	for first, end := offset/realm.ObjectSize, (offset+ProbeBytes)/realm.ObjectSize; ; {
-		objects, err := f.client.askObjects(ctx, f.inode.node, first, end-first)
+		objects, err := f.client.askObjects(ctx, f.Node(), first, end-first)
 		if err != nil {
 			return err
 		}
@@ -36,7 +38,7 @@ func (f *File) Probe(ctx context.Context, offset uint64) error {
 		case absence.Lasts(err):
 			return fmt.Errorf("reading inode %d: %w: %w", f.Node().Ino, err, syscall.EIO)
 		case backoff.Wait(ctx) != nil:
-			return interrupted(ctx)
+			return conn.Interrupted(ctx)
 		}
 	}
 }
@@ -45,8 +47,11 @@ func (f *File) Probe(ctx context.Context, offset uint64) error {
 func (c *Client) askObjects(ctx context.Context, file Node, first, count uint64) ([]*pb.Object, error) {
 	request := &pb.StatRequest{Snapshot: file.Snapshot, Ino: file.Ino, FirstObject: first, Objects: uint32(count)}
 	c.mu.Lock()
-	request.Header = c.header(file.shard(), c.session)
+	request.Header = c.committer.SessionLocked().Header(file.shard())
 	c.mu.Unlock()
 	reply, err := ask(ctx, c, wire.Stat, file.shard(), request)
+	if !file.means(reply.GetInode()) {
+		return nil, tree.ErrReused
+	}
 	return reply.GetObjects(), err
 }

@@ -57,6 +57,38 @@ func TestAQuotaRefusesAWriteBeforeAcceptingIt(t *testing.T) {
 	})
 }
 
+func TestARefusedChangeLeavesItsFileUnfinishedUntilItIsRewritten(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", mib, 0)
+		for name, change := range map[string]func(*client.File) error{
+			"write":        func(f *client.File) error { return second(f.WriteAt(w.ctx, noise(1, mib), 4)) },
+			"append":       func(f *client.File) error { return second(f.Append(w.ctx, noise(1, mib))) },
+			"truncation":   func(f *client.File) error { return f.Truncate(w.ctx, 2*mib) },
+			"allocation":   func(f *client.File) error { return f.Extend(w.ctx, 2*mib) },
+			"zeroed range": func(f *client.File) error { return f.Punch(w.ctx, 4, 2*mib, true) },
+			"largest size": func(f *client.File) error { return f.Truncate(w.ctx, 1<<63) },
+		} {
+			for _, reopens := range []bool{false, true} {
+				path := fmt.Sprint("show/", name, reopens)
+				f := w.halfSaved(w.a, path)
+				if reopens {
+					w.ok(f.Close(w.ctx))
+					f = w.open(w.a, path, os.O_WRONLY)
+				}
+				w.equal(path+" is refused", change(f) != nil, true)
+				w.write(f, 0, []byte("head"))
+				w.ok(f.Close(w.ctx))
+				time.Sleep(time.Second)
+				w.equal(path+" is unfinished", w.unfinished(path), true)
+				w.save(w.b, path, []byte("whole"))
+				time.Sleep(time.Second)
+				w.equal(path+" is unfinished once it is rewritten", w.unfinished(path), false)
+			}
+		}
+	})
+}
+
 func TestHolesDoNotTakeRoomThatAnotherClientHasUsed(t *testing.T) {
 	const limit = 1024 * mib
 	run(t, func(w *world) {

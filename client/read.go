@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/conn"
 	"github.com/realmfs/realmfs/client/internal/reader"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -42,7 +43,7 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 			return 0, fmt.Errorf("reading inode %d: %w: %w", f.Node().Ino, err, syscall.EIO)
 		}
 		if backoff.Wait(ctx) != nil {
-			return 0, interrupted(ctx)
+			return 0, conn.Interrupted(ctx)
 		}
 	}
 }
@@ -52,31 +53,31 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 	c, n := f.client, f.inode
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed {
-		return nil, errClosed
+	if c.committer.IsClosedLocked() {
+		return nil, conn.ErrClosed
 	}
-	mayGrow := n.node.Snapshot == 0 && n.lease.state != held
-	stale := retry || !n.IsRecent() || c.goesByNoClock(n) || mayGrow && offset >= n.size()
+	mayGrow := n.ID().Snapshot == 0 && !n.HoldsLease()
+	stale := retry || !n.IsRecent() || c.goesByNoClock(n) || mayGrow && offset >= n.Size()
 	request := f.reads.Next(offset, uint64(length))
 	for index := min(offset, realm.MaxFileSize) / realm.ObjectSize; ; stale = true {
-		if f.closed {
+		if c.committer.HasClosedLocked(f.handle) {
 			return nil, syscall.EBADF
 		}
 		if stale {
 			// What is cached of a snapshot never expires, so only the shard can tell of its deletion.
-			uncached := retry || n.node.Snapshot != 0 && !n.IsRecent()
-			if err := c.tree.Refresh(ctx, n.node.id(), index, uncached); err != nil {
+			uncached := retry || n.ID().Snapshot != 0 && !n.IsRecent()
+			if err := c.tree.Refresh(ctx, n.ID(), index, uncached); err != nil {
 				return nil, err
 			}
 		}
-		file := reader.File{CommittedSize: n.Record().Size, Objects: &n.Objects, Changes: n.changes, Size: n.size()}
+		file := reader.File{CommittedSize: n.Record().Size, Objects: &n.Objects, Changes: *n.Uncommitted(), Size: n.Size()}
 		plan, missing := c.reader.Plan(file, request)
 		if plan == nil {
 			index = missing
 			continue
 		}
-		if plan.Dir = n.dir(); offset == 0 {
-			c.reader.AddNeighbours(plan, c.tree.Cache().Neighbours(n.node.Snapshot, n.Record()))
+		if plan.Dir, plan.Source = n.Dir(), f.sourceLocked(); offset == 0 {
+			c.reader.AddNeighbours(plan, c.tree.Cache().Neighbours(n.ID().Snapshot, n.Record()))
 		}
 		if ahead, wanted := f.reads.PageAhead(plan); wanted {
 			f.fetchPage(ahead, false)
@@ -93,6 +94,6 @@ func (f *File) fetchPage(index uint64, uncached bool) {
 	treeHost{f.client}.Go(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
 		defer cancel()
-		_ = f.client.tree.Refresh(ctx, f.inode.node.id(), index, uncached)
+		_ = f.client.tree.Refresh(ctx, f.inode.ID(), index, uncached)
 	})
 }

@@ -19,16 +19,18 @@ import (
 const (
 	// shortCutSlack is how much longer than two Renews the short cut may take.
 	shortCutSlack = 20 * time.Millisecond
-	// renewTimeLasts is how long the time of one Renew is relied on for that.
-	renewTimeLasts = time.Second
+	// renewEvery is how long the short cut is taken in a row. Only a Renew can say why an answer was of no use, as that of a crew on old disks is.
+	// A pause of that length begins a new row, or a lone save would always take the long way.
+	renewEvery = time.Second
 	// shortCutRest is how long the short cut is not tried once nodes have twice failed to answer within that time. One late answer is common on a busy machine.
 	shortCutRest = 250 * time.Millisecond
 )
 
 // shortCut is guarded by Client.mu. The zero value is ready.
 type shortCut struct {
-	patience   time.Duration
-	timedAt    time.Time
+	patience   time.Duration // 0 until a Renew has been timed.
+	rowBegan   time.Time
+	usedAt     time.Time
 	failedAt   time.Time
 	restsUntil time.Time
 	failures   int // It chooses among the followers.
@@ -38,32 +40,46 @@ func (h treeHost) Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, tre
 	reply, q, err := inquireLocked(ctx, h.client, wire.Renew, anyNodeOf(shard), false,
 		func(header *pb.Header) *pb.RenewRequest { return &pb.RenewRequest{Header: header} })
 	if cut := &h.client.shortCut; err == nil {
-		cut.patience, cut.timedAt = min(2*time.Since(q.At)+shortCutSlack, wire.LeaseTerm), time.Now()
+		cut.patience, cut.rowBegan = patienceFor(time.Since(q.At)), time.Now()
 	}
 	return reply.GetLeases(), q, err
+}
+
+// patienceFor takes the time of a Renew.
+func patienceFor(renew time.Duration) time.Duration {
+	return min(2*renew+shortCutSlack, wire.LeaseTerm)
+}
+
+// isOpen is asked before each renewal, and reports whether that may take the short cut.
+func (cut *shortCut) isOpen(now time.Time) bool {
+	if now.Sub(cut.usedAt) > renewEvery {
+		cut.rowBegan = now
+	}
+	cut.usedAt = now
+	return cut.patience > 0 && now.Sub(cut.rowBegan) <= renewEvery && !now.Before(cut.restsUntil)
 }
 
 func anyNodeOf(shard realm.Shard) Node { return Node{Ino: uint64(realm.FileIno(shard, 0))} }
 
 func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed func(*pb.Leases, tree.Query)) {
 	c, cut := h.client, &h.client.shortCut
-	if now := time.Now(); c.session.ended || now.Sub(cut.timedAt) > renewTimeLasts || now.Before(cut.restsUntil) {
+	if c.committer.SessionLocked().HasEndedLocked() || !cut.isOpen(time.Now()) {
 		return
 	}
-	var queries []tree.Query
-	request := &pb.RenewAtOnceRequest{}
+	queries := make([]tree.Query, 0, 4)
+	request := &pb.RenewAtOnceRequest{Shards: make([]uint32, 0, 4)}
 	for _, shard := range shards[:min(len(shards), wire.MaxShardsAtOnce)] {
-		q, header := c.beginQuery(anyNodeOf(shard), false)
+		q, header := c.committer.BeginQueryLocked(anyNodeOf(shard).id(), false)
 		queries, request.Shards, request.Header = append(queries, q), append(request.Shards, uint32(shard)), header
 	}
 	request.Header.Shard, request.Header.Seen, request.Header.Leases = 0, nil, &pb.LeaseClaim{Tick: queries[0].Tick, Termless: true}
-	brief, cancel := context.WithTimeout(ctx, cut.patience)
-	defer cancel()
-	turn := cut.failures
+	deadline, turn := queries[0].At.Add(cut.patience), cut.failures
 	c.mu.Unlock()
-	replies := wire.RenewAtOnce.CallAll(brief, c.router.Node, c.majoritiesOf(shards, turn), request)
+	replies := wire.RenewAtOnce.CallAll(ctx, c.router.Node, c.majoritiesOf(shards, turn), request, deadline)
 	c.mu.Lock()
-	if slices.Contains(replies, nil) && ctx.Err() == nil && turn == cut.failures { // Calls that were under way together fail as one.
+	if !slices.Contains(replies, nil) {
+		cut.patience = patienceFor(2 * time.Since(queries[0].At))
+	} else if ctx.Err() == nil && turn == cut.failures { // Calls that were under way together fail as one.
 		if queries[0].At.Sub(cut.failedAt) < shortCutRest {
 			cut.restsUntil = time.Now().Add(shortCutRest)
 		}
@@ -71,10 +87,10 @@ func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed
 	}
 	for i, q := range queries {
 		if renewal := wire.ConfirmedRenewal(request, i, replies); renewal != nil {
-			c.heard(renewal.Position)
+			c.conn.Heard(renewal.Position)
 			renewed(renewal.Leases, q)
 		}
-		c.finish(q)
+		c.committer.FinishQueryLocked(q)
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/realmfs/realmfs/client/internal/writelog"
+	"github.com/realmfs/realmfs/client/internal/save"
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -23,8 +24,6 @@ const (
 	// RollbackFlush is the RestoreOptions.Flush of a rollback that a person asks for.
 	RollbackFlush = 500 * time.Millisecond
 )
-
-var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %w", syscall.ESTALE)
 
 // OwnName returns the name that a snapshot has in its own directory. Below that, its Name is _NAME_INODE.
 func (s Snapshot) OwnName() string {
@@ -98,7 +97,7 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 		job.Undo = &pb.Snapshot{Name: []byte(name), Created: now.UnixNano(), Uid: options.UID}
 		// Another has taken the name of the target, or that of the snapshot.
 		reply, err := c.restore(ctx, at.Dir, job, options)
-		if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EEXIST) && options.UndoName == "" {
+		if errors.Is(err, syscall.ESTALE) && !errors.Is(err, tree.ErrReused) || errors.Is(err, syscall.EEXIST) && options.UndoName == "" {
 			continue
 		} else if err != nil {
 			return Snapshot{}, err
@@ -204,7 +203,7 @@ func (c *Client) checkClone(ctx context.Context, source Place, from Snapshot, de
 func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
 	job.Id = []byte(options.ID)
 	for {
-		if reply, err := c.restoreInSession(ctx, dir, job, options); !errors.Is(err, errAgain) {
+		if reply, err := c.restoreInSession(ctx, dir, job, options); !errors.Is(err, save.ErrAgain) {
 			return reply, err
 		}
 	}
@@ -212,7 +211,7 @@ func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options
 
 func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
-		since := c.position.Load()
+		since := c.conn.Position()
 		request := &pb.RestoreRequest{Ticket: ticket, Restore: job, Since: since, Recall: job.Snapshot == nil}
 		if job.Undo != nil {
 			request.FlushNanoseconds = int64(options.Flush)
@@ -228,48 +227,6 @@ func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore
 			}
 		}
 	})
-	// A client sees its own changes at once, and cannot tell what this one has touched.
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.tree.DoubtLive()
-	if job.Undo != nil {
-		for shard := range c.interests {
-			c.giveUpLeases(shard, nil) // The shard's word may come after the caller's next write.
-		}
-	}
+	c.committer.Restored(job.Undo != nil)
 	return reply, err
-}
-
-// overtake fails the handles whose writes were committed after a rollback of their file
-// had begun. Nothing has been dropped from the log, so the session goes on. But the rollback
-// overwrites those writes and its undo snapshot lacks them, so they cannot be confirmed.
-func (c *Client) overtake(ch *writelog.Change) {
-	c.noteRolledBackLocked(ch.Inode.(*inode), ch.Mapped)
-	for _, author := range ch.Authors {
-		author.(*File).lost = errVoided
-		author.(*File).authors.Fail()
-	}
-	if ch.Mapped { // The stores may have been made through any handle's mapping.
-		ch.Inode.(*inode).overtaken = c.position.Load()
-	}
-}
-
-// yieldLeases acts on a shard's word that a rollback has voided leases there.
-func (c *Client) yieldLeases(shard realm.Shard, reply *pb.AttendReply) {
-	if interest := c.interest(shard); reply.Voided > interest.voided {
-		interest.voided = reply.Voided
-		c.giveUpLeases(shard, reply.Spared)
-	}
-}
-
-// giveUpLeases makes the next write to each file ask the shard first. So a handle
-// whose lease is void gets an error before anything more is accepted.
-// The files that are spared come in order.
-func (c *Client) giveUpLeases(shard realm.Shard, spared []uint64) {
-	for ino, n := range c.interest(shard).inodes {
-		if _, kept := slices.BinarySearch(spared, ino); !kept && (n.lease.state == held || n.lease.state == acquiring) {
-			n.lease.yield = true
-			c.reviewLocked(n)
-		}
-	}
 }

@@ -15,22 +15,22 @@ const clockTick = 10 * time.Millisecond
 
 // confirmIfUnchanged carries out a SetAttr that alters nothing of a file which this client is writing.
 // It reports false, with no error, if the call needs a commit. It takes Client.mu.
-func (c *Client) confirmIfUnchanged(ctx context.Context, node Node, change AttrChange) (done bool, err error) {
+func (c *Client) confirmIfUnchanged(ctx context.Context, options changeOptions, node Node, change AttrChange) (done bool, err error) {
 	began := time.Now()
-	judge := func(n *inode) { done = n.writers > 0 && change.leavesAsItIs(c.attr(n), requiredOwner(ctx), began) }
+	judge := func(n *inode) { done = n.HasWriters() && change.leavesAsItIs(c.attr(n), options.owner, began) }
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tree.UseIfRecent(node.id(), judge); !done {
+	if c.useIfRecentLocked(node, judge); !done {
 		return false, nil
 	}
 	// Another client may have changed the file since. As a rule a read lease shows that none has.
-	if c.tree.Stat(ctx, node.id(), intent{Use: judge}) != nil || !done {
+	if c.statLocked(ctx, node, intent{Use: judge}) != nil || !done {
 		return false, nil // The commit meets the same error.
 	}
-	if _, err := c.admitLocked(ctx); err != nil {
+	if _, err := c.committer.AdmitLocked(ctx, options.by); err != nil {
 		return true, err
 	}
-	return true, c.barrierLocked(ctx) // Like any other, the call confirms all earlier writes.
+	return true, c.committer.BarrierLocked(ctx) // Like any other, the call confirms all earlier writes.
 }
 
 // leavesAsItIs takes the owner that the file must have, or nil.

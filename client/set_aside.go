@@ -49,7 +49,7 @@ func (c *Client) refuseIfSetAside(ctx context.Context, dir Node, evenIfEntered b
 		if isCleared {
 			break
 		}
-		_, at, err := c.StatDir(ctx, dir, Latest)
+		_, at, err := c.StatPlace(ctx, dir, Latest)
 		switch isAside := realm.IsHalfDone([]byte(at.Name), era); {
 		case Errno(err) == syscall.ESTALE, isAside && isEntered && !evenIfEntered:
 			return nil

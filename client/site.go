@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/client/internal/conn"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -31,12 +32,12 @@ func (c *Client) fetch(ctx context.Context, version *pb.Version, offset, length,
 	return c.stores.Fetch(ctx, version, offset, length, least)
 }
 
-// expectWrites lets a distant client dial the stores while its open waits for the shard. It takes Client.mu.
+// expectWrites lets a client dial the stores while its open waits for the shard. It takes Client.mu.
 func (c *Client) expectWrites(options OpenOptions) {
-	if options.has(os.O_WRONLY|os.O_RDWR) && c.router.Node.IsDistant() {
+	if options.has(os.O_WRONLY|os.O_RDWR) && c.stores.DialsAhead() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.spawn(c.stores.DialAhead)
+		c.conn.Go(c.stores.DialAhead)
 	}
 }
 
@@ -47,7 +48,7 @@ func (f *File) Warm(ctx context.Context, offset uint64) (bytes uint64, err error
 		return 0, fmt.Errorf("the client has no site cache: %w", syscall.ENODEV)
 	}
 	for range 3 { // A version that the stores lack has most likely just been overwritten.
-		if bytes, err = f.client.warm(ctx, f.inode.node, offset); !wire.Is(err, pb.Failure_LACKS) {
+		if bytes, err = f.client.warm(ctx, f.Node(), offset); !wire.Is(err, pb.Failure_LACKS) {
 			break
 		}
 	}
@@ -71,7 +72,7 @@ func (c *Client) warm(ctx context.Context, file Node, offset uint64) (bytes uint
 		})
 	}
 	if err := warming.Wait(); err != nil {
-		return 0, cmp.Or(interrupted(ctx), fmt.Errorf("%w: %w", ErrSiteCache, err))
+		return 0, cmp.Or(conn.Interrupted(ctx), fmt.Errorf("%w: %w", ErrSiteCache, err))
 	}
 	return bytes, nil
 }

@@ -50,7 +50,7 @@ func (c *Client) SizeOf(ctx context.Context, dir Node) (Size, error) {
 // Sizes is SizeOf for a directory and for its subdirectories after a name, in byte order.
 // It may return fewer of those than the limit. To find them it lists the directory.
 func (c *Client) Sizes(ctx context.Context, dir Node, after string, limit int) (SizesPage, error) {
-	if err := c.checkLiveDir(dir); err != nil {
+	if err := c.checkLiveDir(ctx, dir); err != nil {
 		return SizesPage{}, err
 	}
 	subdirs, next, err := c.subdirsAfter(ctx, dir, after, min(limit, wire.MaxDirSizes-1))
@@ -72,17 +72,20 @@ func (c *Client) Sizes(ctx context.Context, dir Node, after string, limit int) (
 	return page, nil
 }
 
-func (c *Client) checkLiveDir(dir Node) error {
+func (c *Client) checkLiveDir(ctx context.Context, dir Node) error {
 	if !dir.IsDir() {
 		return syscall.ENOTDIR
 	}
-	return c.checkLive(dir)
+	if err := c.checkLive(dir); err != nil {
+		return err
+	}
+	return c.checkTag(ctx, dir)
 }
 
 func (c *Client) subdirsAfter(ctx context.Context, dir Node, after string, limit int) (subdirs []Entry, next string, _ error) {
 	const linksWithoutSubdirs = 2
 	for more := limit > 0; more; {
-		page, err := c.List(ctx, dir, after, 0, false)
+		page, err := c.ListNames(ctx, dir, after, 0, false)
 		if err != nil {
 			return nil, "", err
 		}
@@ -113,7 +116,7 @@ func (c *Client) askSizes(ctx context.Context, dirs []uint64) ([]Size, error) {
 	for _, number := range spread.Shards {
 		shards.Go(func() error {
 			shard := realm.Shard(number)
-			reply, err := ask(ctx, c, wire.DirSizes, shard, &pb.DirSizesRequest{Header: c.header(shard, nil), Dirs: dirs})
+			reply, err := ask(ctx, c, wire.DirSizes, shard, &pb.DirSizesRequest{Header: c.conn.Header(shard), Dirs: dirs})
 			mu.Lock()
 			defer mu.Unlock()
 			for i, part := range reply.GetSizes()[:min(len(reply.GetSizes()), len(dirs))] {

@@ -91,7 +91,7 @@ type SnapshotOptions struct {
 	Origin uint64
 	// Reserves has all changes below the directory give EBUSY for as long as the snapshot exists, except those that are
 	// Receiving under it. The call waits until earlier writers have let go. It gives EBUSY if the tree overlaps
-	// another that is reserved. A cluster below format level 3 takes a plain snapshot, as the result shows.
+	// another that is reserved.
 	Reserves bool
 	// Replaces is the sequence of the directory's reserving snapshot, which goes in the same step. If it has gone before, the call gives ENOENT.
 	Replaces uint64
@@ -109,7 +109,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
 		return Snapshot{}, errno
 	}
-	c.awaitFinished(ctx)
+	c.committer.AwaitFinished(ctx)
 	if options.Origin != 0 && !options.Reserves {
 		options.Flush = max(options.Flush, copyFlush)
 	}
@@ -158,56 +158,18 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 func (c *Client) withTicket(
 	ctx context.Context, dir Node, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
 ) (*pb.SnapshotReply, error) {
-	live := Node{Snapshot: dir.Snapshot, Ino: dir.Ino}
-	if err := c.checkLive(live); err != nil {
+	dir.SnapDir, dir.ByTime = false, false
+	if err := c.checkLive(dir); err != nil {
 		return nil, err
-	}
-	if !live.IsDir() {
+	} else if !dir.IsDir() {
 		return nil, syscall.ENOTDIR
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	s, err := c.admitAfterLog(ctx)
-	if err != nil {
+	} else if err := c.checkTag(ctx, dir); err != nil {
 		return nil, err
 	}
-	if s.lastTicket >= wire.MaxTickets && s.tickets[s.lastTicket+1-wire.MaxTickets] {
-		return nil, syscall.EBUSY // The timeline keeps every answer since that of the oldest.
-	}
-	s.lastTicket++
-	ticket := &pb.Ticket{Session: uint64(s.id), Pass: s.pass, Number: s.lastTicket, Oldest: s.lastTicket}
-	ticket.User, _ = ctx.Value(userKey{}).(*uint32)
-	for number := range s.tickets {
-		ticket.Oldest = min(ticket.Oldest, number)
-	}
-	s.tickets[ticket.Number] = true
-	defer delete(s.tickets, ticket.Number)
-
-	c.mu.Unlock()
-	reply, err := send(ctx, ticket)
-	c.mu.Lock()
-	c.tree.Doubt(c.inode(live))
-	if wire.Is(err, pb.Failure_FENCED) {
-		c.loseLocked(s, err)
-		return nil, errUnknown
-	} else if reply.GetNeverBegan() {
-		c.loseLocked(s, wire.Ended(s.id))
-		return nil, errAgain
-	}
-	return reply, err
-}
-
-// admitAfterLog returns a session whose log so far has been committed.
-func (c *Client) admitAfterLog(ctx context.Context) (*session, error) {
-	for {
-		s, err := c.admitLocked(ctx)
-		if err == nil {
-			err = c.barrierLocked(ctx)
-		}
-		if err != nil || !s.ended {
-			return s, err
-		}
-	}
+	return c.committer.WithTicket(ctx, callerOf(ctx), dir.Ino, func(ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+		ticket.User, _ = ctx.Value(userKey{}).(*uint32)
+		return send(ctx, ticket)
+	})
 }
 
 // Snapshots returns the snapshots that hold a live directory, oldest first: its
@@ -268,13 +230,13 @@ func (c *Client) askSnapshots(ctx context.Context, dir Node, request *pb.Snapsho
 	defer c.mu.Unlock()
 	reply, q, err := inquireLocked(ctx, c, wire.Snapshots, dir, false, func(h *pb.Header) *pb.SnapshotsRequest {
 		whole := proto.CloneOf(request)
-		whole.Header, whole.Dir = h, dir.Ino
+		whole.Header, whole.Dir, whole.DirTag = h, dir.Ino, dir.Tag
 		return whole
 	})
 	if err != nil {
 		return nil, false, err
 	}
-	c.finish(q)
+	c.committer.FinishQueryLocked(q)
 	for _, snapshot := range reply.Snapshots {
 		page = append(page, describe(snapshot, dir.Ino))
 	}
@@ -319,7 +281,11 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cache := c.tree.Cache()
-	if known := cache.SnapshotName(at.Dir.Ino, at.Name); known != nil && !c.TrustsClocks() {
+	known := cache.SnapshotName(at.Dir.Ino, at.Name)
+	if known != nil && at.Dir.Tag != 0 && at.Dir.Tag != known.DirTag {
+		known = nil
+	}
+	if known != nil && !c.TrustsClocks() {
 		if c.isUnchanged(ctx, at.Dir, known) {
 			return known.Sequence, known.Dir, nil
 		}
@@ -327,18 +293,20 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 		now := time.Now()
 		promised, ask := cache.UseSnapshotName(known, now)
 		if ask {
-			c.spawn(func() { c.confirmSnapshot(known, now) })
+			c.conn.Go(func() { c.confirmSnapshot(known, now) })
 		}
 		if promised {
 			return known.Sequence, known.Dir, nil
 		}
 	}
 	c.mu.Unlock()
-	position := c.position.Load()
+	position := c.conn.Position()
 	snapshot, err := c.findSnapshot(ctx, at.Dir, at.Name)
 	c.mu.Lock()
 	if err == nil {
-		cache.NoteSnapshotName(at.Dir.Ino, at.Name, metacache.SnapshotName{Sequence: snapshot.Sequence, Dir: snapshot.Dir, Own: ownName(at.Name), Position: position})
+		cache.NoteSnapshotName(at.Dir.Ino, at.Name, metacache.SnapshotName{
+			Sequence: snapshot.Sequence, Dir: snapshot.Dir, Own: ownName(at.Name), DirTag: at.Dir.Tag, Position: position,
+		})
 	}
 	return snapshot.Sequence, snapshot.Dir, err
 }
@@ -346,11 +314,11 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 // isUnchanged reports whether a name in a .snap still stands for the same. Only events of the timeline
 // change such a name, and each answer of the directory's shard says which event it has reached (R3).
 func (c *Client) isUnchanged(ctx context.Context, dir Node, name *metacache.SnapshotName) bool {
-	if name.Position != c.position.Load() {
+	if name.Position != c.conn.Position() {
 		return false
 	}
 	isThere, _ := c.tree.ConfirmDir(ctx, dir.id()) // The caller asks the shard, and meets any error itself.
-	return isThere && name.Position == c.position.Load()
+	return isThere && name.Position == c.conn.Position()
 }
 
 // confirmSnapshot takes Client.mu. If it fails, lookups go on asking the shard.
@@ -389,7 +357,7 @@ func (c *Client) listSnapshots(ctx context.Context, dir Node, after string, limi
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Parent: Node{Ino: dir.Ino}}
+	page := Page{}
 	for _, s := range snapshots {
 		if s.Name > after {
 			page.Entries = append(page.Entries, Entry{Name: s.Name, Node: Node{Snapshot: s.Sequence, Ino: dir.Ino}, Type: syscall.S_IFDIR})
@@ -400,5 +368,6 @@ func (c *Client) listSnapshots(ctx context.Context, dir Node, after string, limi
 		page.Entries = page.Entries[:limit]
 	}
 	page.Dir, err = c.Stat(ctx, dir, Recent)
+	page.Parent = page.Dir.Node.Live()
 	return page, err
 }

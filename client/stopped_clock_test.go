@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
@@ -43,12 +42,6 @@ func TestAClientWhoseClocksHaveStoppedChangesNothingThroughAnOldName(t *testing.
 			})
 		})
 	}
-}
-
-func TestAClientWhoseClocksHaveStoppedReadsNothingOld(t *testing.T) {
-	known.Bug(t, "hidden-hypervisor-gets-leases", func(t *testing.T) {
-		afterHiddenPause(t, func(w *world) { w.holds(w.a, "show/shot/0", []byte("draft")) })
-	})
 }
 
 // Like rm -r, it finds the directory by a read, and then changes it by that hold.

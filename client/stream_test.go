@@ -131,3 +131,48 @@ func TestAStreamThatIsAloneKeepsItsWindow(t *testing.T) {
 		w.within(0, writeThree)
 	})
 }
+
+func TestAFrameInSmallWritesIsNoStreamBefore256MiB(t *testing.T) {
+	for written, yields := range map[int]bool{200 * mib: false, 257 * mib: true} {
+		t.Run(fmt.Sprint(written), func(t *testing.T) {
+			run(t, func(w *world) {
+				frame, piece := w.open(w.a, "frame", create), make([]byte, 32<<10)
+				for range written / len(piece) {
+					w.write(frame, 0, piece) // As in openStream.
+				}
+				w.Net.SetConditions(simnet.Conditions{Delay: time.Millisecond})
+				w.mkdir(w.a, "shot")
+				w.slowStaging(100 * time.Millisecond)
+				took := takes(func() {
+					for range 3 * mib / len(piece) {
+						w.ok(appendInPieces(w.ctx, frame, piece))
+					}
+				})
+				if took >= 100*time.Millisecond != yields {
+					t.Errorf("after %d bytes, 3 MiB beside a mkdir took %v", written, took)
+				}
+			})
+		})
+	}
+}
+
+// Large files share the memory that is prepared for them.
+func TestLargeFilesThatAreWrittenInTurnKeepTheirOwnBytes(t *testing.T) {
+	run(t, func(w *world) {
+		frames := [][]byte{noise(1, 6*mib), noise(2, 6*mib)}
+		files := []*client.File{w.open(w.a, "0", create), w.open(w.a, "1", create)}
+		sizes := []int{127 << 12, 127 << 12, 100_000, 4096, 50_000, 64 << 10, 1, 300_000, 60_000}
+		for at, turn := 0, 0; at < 6*mib; turn++ {
+			end := min(at+sizes[turn%len(sizes)], 6*mib)
+			for i, f := range files {
+				w.write(f, at, frames[i][at:end])
+			}
+			at = end
+			time.Sleep(time.Millisecond)
+		}
+		for i, f := range files {
+			w.ok(f.Close(w.ctx))
+			w.holds(w.b, fmt.Sprint(i), frames[i])
+		}
+	})
+}

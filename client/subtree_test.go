@@ -91,7 +91,9 @@ func TestAPinnedTreeCostsAFewCalls(t *testing.T) {
 			w.ok(err)
 			w.equal(name, string(data), name)
 		}
-		w.atMost("subtrees", w.a.Counters().Calls["subtree"], 6)
+		calls := w.a.Counters().Calls
+		w.atMost("pointers and blobs", calls["read_blob"], 12)
+		w.equal("subtrees from shards", calls["subtree"], 0)
 	})
 }
 

@@ -8,9 +8,10 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/client/internal/diskcache"
+	"github.com/realmfs/realmfs/client/internal/save"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -37,78 +38,49 @@ func Restore(ctx context.Context, config Config, state *State) (*Successor, erro
 	return r, err
 }
 
-func (r *Successor) restore() (err error) {
+func (r *Successor) restore() error {
 	c, state := r.Client, r.state
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.heard(state.Position)
-	c.era.Store(state.Era) // If a later one has begun, the next heartbeat ends the session.
+	c.conn.Heard(state.Position)
+	c.conn.SetEra(state.Era) // If a later one has begun, the next heartbeat ends the session.
 	c.tree.ResumeAt(state.Tick, state.Era)
-	c.limited.CompareAndSwap(false, state.Limited)
-	c.counters.SessionsLost, c.losses, c.resets, c.resetsSaid = state.SessionsLost, state.Losses, state.Resets, state.Resets
-	r.restoreSession()
+	shards := map[realm.Shard]save.ShardState{}
 	for shard, saved := range state.Shards {
-		c.interest(shard).voided = saved.Voided
-		c.tree.HearRecalls(shard, &pb.Leases{Term: saved.Term, Serial: saved.Serial, Latest: saved.Heard})
+		shards[shard] = save.ShardState(saved)
 	}
-	c.witness.points = map[realm.Shard]*pb.LogPoint{}
-	for shard, point := range state.Points {
-		c.witness.points[shard] = &pb.LogPoint{}
-		err = errors.Join(err, proto.Unmarshal(point, c.witness.points[shard]))
-	}
-	c.pins.number, c.pins.holder = state.PinRequests, c.session
+	c.committer.RestoreLocked(save.State{
+		SessionsLost: state.SessionsLost, Losses: state.Losses, Resets: state.Resets, Limited: state.Limited,
+		Session: save.SessionState(state.Session), Shards: shards,
+	})
+	err := c.conn.RestorePoints(state.Points)
+	c.pins.number, c.pins.holder = state.PinRequests, c.committer.SessionLocked()
 	for sequence, dir := range state.Pins {
 		c.pins.bySequence[sequence] = &heldPin{dir: dir, lastUsed: time.Now()}
+		c.editions.Expect(sequence)
 	}
 	for _, saved := range state.Tasks {
-		t := &Task{}
-		t.failed.Store(saved.Failed)
-		t.barred.Store(saved.Barred)
-		t.ended.Store(saved.Ended)
-		r.Tasks = append(r.Tasks, t)
+		r.Tasks = append(r.Tasks, save.RestoreTask(save.TaskState(saved)))
 	}
 	for number, saved := range state.Files {
 		r.Files[number] = r.restoreFile(saved)
 	}
 	for node, saved := range state.Inodes {
-		n := c.inode(node)
-		n.overtaken, n.mark, n.unfinished, n.contended = saved.Overtaken, saved.Mark, saved.Unfinished, saved.Contended
-		n.lent.any = saved.Lent
-		err = errors.Join(err, n.Restore(saved.Committed))
+		err = errors.Join(err, c.committer.RestoreInodeLocked(node.id(), save.InodeState(saved)))
+	}
+	for _, f := range r.Files {
+		f.node = nodeOf(f.inode) // It has its record only now.
 	}
 	return err
 }
 
-func (r *Successor) restoreSession() {
-	c, saved := r.Client, r.state.Session
-	aliveAt := time.Now().Add(-max(time.Since(saved.AliveAt), 0)) // By this process's monotonic clock.
-	s := c.newSessionLocked(&pb.OpenSessionReply{Session: uint64(saved.ID), Pass: saved.Pass, ReadOnly: saved.ReadOnly}, saved.Nonce, aliveAt)
-	s.nextClaim, s.lastTicket = saved.NextClaim, saved.LastTicket
-	s.credit.reservation.Restore(saved.Stores)
-}
-
 func (r *Successor) restoreFile(saved fileState) *File {
-	c, n := r.Client, r.Client.inode(saved.Node)
-	f := &File{
-		client: c, inode: n, writable: saved.Writable, mappable: saved.Mappable, synchronous: saved.Synchronous,
-		openedAt: saved.OpenedAt, opened: saved.Opened, sessionsLost: saved.SessionsLost, users: r.Origin(saved.Users),
-		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes, receiving: saved.Receiving,
-		writtenBackAt: saved.WrittenBackAt,
-	}
-	f.countReceiver(1)
-	if n.handles++; f.fencedLocked() {
-		n.fenced++
-	} else if f.writable {
-		n.writers++
-		c.writers[f] = true
-	}
-	if saved.IsMapper {
-		n.mappers = append(n.mappers, f)
-	}
-	for _, lock := range saved.Locks {
-		n.locks.held = append(n.locks.held, f.rangeOf(lock))
-	}
-	return f
+	return r.Client.newFile(r.Client.committer.RestoreFileLocked(saved.Node.id(), save.FileState{
+		Writable: saved.Writable, Mappable: saved.Mappable, Synchronous: saved.Synchronous,
+		OpenedAt: saved.OpenedAt, Opened: saved.Opened, SessionsLost: saved.SessionsLost, Users: r.Origin(saved.Users),
+		Heard: saved.Heard, IsMapper: saved.IsMapper, Process: saved.Process, Writes: saved.Writes, Receiving: saved.Receiving,
+		WrittenBackAt: saved.WrittenBackAt, Locks: saved.Locks,
+	}), OpenOptions{})
 }
 
 // Origin undoes Frozen.SaveOrigin.
@@ -131,13 +103,6 @@ func (r *Successor) KeepPin(sequence uint64) (release func()) {
 	return func() {}
 }
 
-// HasPages names a file whose pages the kernel has from a release that did not lend them. Resume asks for its lease.
-func (r *Successor) HasPages(file Node) {
-	r.Client.mu.Lock()
-	defer r.Client.mu.Unlock()
-	r.Client.inode(file).lent.any = true
-}
-
 // Check asks whether the servers would let this client use the session, with its credential.
 func (r *Successor) Check(ctx context.Context) error {
 	saved := r.state.Session
@@ -147,43 +112,37 @@ func (r *Successor) Check(ctx context.Context) error {
 	return nil
 }
 
+// Tag returns the whole Nodes for live ones that a release without Node.Tag has saved. It asks the shards, but does nothing in the session.
+func (r *Successor) Tag(ctx context.Context, nodes []Node) ([]Node, error) {
+	const atOnce = 64
+	c, whole := r.Client, make([]Node, len(nodes))
+	stats, ctx := errgroup.WithContext(ctx)
+	stats.SetLimit(atOnce)
+	for i, node := range nodes {
+		if whole[i] = c.lastKnown(node); whole[i].Tag != goneTag { // It is open.
+			continue
+		}
+		stats.Go(func() error {
+			reply, err := ask(ctx, c, wire.Stat, node.shard(), &pb.StatRequest{Header: c.conn.Header(node.shard()), Ino: node.Ino})
+			isGone := errors.Is(err, syscall.ESTALE)
+			if isGone && !c.HasSubtrees() { // Otherwise it may come back.
+				return nil
+			}
+			if whole[i].Tag = reply.GetInode().GetTag(); isGone {
+				return nil
+			}
+			return err
+		})
+	}
+	return whole, stats.Wait()
+}
+
 // Resume goes on with the session. The other client must never do anything again.
 // The returned channel is closed once the timeline lists the session with this program, or the session has ended.
 func (r *Successor) Resume() (listed <-chan struct{}) {
 	c := r.Client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s, done := c.session, make(chan struct{})
-	s.log.Restore(r.state.Session.Log)
-	c.giveBackRoomLocked(s)
-	for _, f := range r.Files { // No poll is sent before all of them count as open, since it needs the lock.
-		c.track(f.inode)
-		c.resumeLendingLocked(f.inode)
-	}
-	for shard := range c.interests { // A term may be running there.
-		c.attend(shard)
-	}
-	c.pins.tending = c.spawn(c.tendPins)
-	c.spawn(func() {
-		defer close(done)
-		c.tellProgram(s)
-	})
-	c.beatSoon()
-	c.router.OutwaitStrangers()
-	c.tasks.Go(c.keepSession)
-	return done
-}
-
-// tellProgram repeats the request that opened a session, so that the old program no longer holds the mount floor back.
-func (c *Client) tellProgram(s *session) {
-	for {
-		reply, err := c.askForSession(s.ctx, s.nonce)
-		if err == nil && reply.Session != uint64(s.id) { // It has been fenced meanwhile, so that has opened another.
-			_, _ = ask(c.ctx, c, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: reply.Session, Pass: reply.Pass}) // Or its silence ends it.
-		}
-		// Below level 3, a renewed credential is refused the repeat.
-		if err == nil || wire.Barred(err) || errors.Is(err, syscall.EACCES) || wire.Sleep(s.ctx, wire.HeartbeatEvery) != nil {
-			return
-		}
-	}
+	c.pins.tending = c.conn.Go(c.tendPins)
+	return c.committer.ResumeLocked(r.state.Session.Log, handlesOf(r.Files))
 }

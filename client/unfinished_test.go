@@ -155,6 +155,42 @@ func TestOnlyAFreshStartFinishesAFileBeforeItsEarlierWriterIsFenced(t *testing.T
 	})
 }
 
+func TestAFailedTaskLeavesUnfinishedOnlyWhatItHasBegun(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.b, "opened", []byte("whole"))
+		origin := client.Origin{Tasks: []*client.Task{new(client.Task)}}
+		files := map[string]*client.File{"begun": w.halfSaved(w.a, "begun"), "opened": w.open(w.a, "opened", os.O_WRONLY)}
+		origin.Fail()
+		for name, f := range files {
+			w.fails(second(f.WriteAt(client.WithOrigin(w.ctx, &origin), []byte("rest"), 4)), syscall.EIO)
+			w.ok(f.Close(w.ctx))
+			time.Sleep(time.Second)
+			w.equal(name, w.unfinished(name), name == "begun")
+		}
+	})
+}
+
+func TestOnlyFinishedContentsCountAsDisplaced(t *testing.T) {
+	run(t, func(w *world) {
+		restarted := w.halfSaved(w.a, "restarted")
+		w.ok(restarted.Truncate(w.ctx, 0))
+		w.write(restarted, 0, []byte("whole"))
+		w.ok(restarted.Close(w.ctx))
+		w.halfSaved(w.a, "half saved")
+		w.save(w.a, "untouched", []byte("first"))
+		time.Sleep(time.Second)
+		w.write(w.open(w.a, "untouched", create), 0, []byte("never committed"))
+		w.fence(w.a)
+		time.Sleep(time.Second)
+		for name, want := range map[string]bool{"half saved": false, "untouched": true} {
+			w.equal(name+" is abandoned", w.stat(w.b, name).Abandoned(), true)
+			w.save(w.b, name, []byte("retry"))
+			w.equal(name, w.stat(w.b, name).History().Displaced != 0, want)
+		}
+		w.equal("restarted", w.stat(w.b, "restarted").History(), client.History{})
+	})
+}
+
 func TestACopyOfAnUnfinishedFileIsUnfinished(t *testing.T) {
 	run(t, func(w *world) {
 		f := w.halfSaved(w.a, "f")

@@ -20,3 +20,21 @@ func (c *Client) BeginWalkAtMade(made Node) Walk {
 	walk.NoteFound(made.id())
 	return walk
 }
+
+// Forecast is what a Walk's method NewForecast returns.
+type Forecast = tree.Forecast
+
+// LookAhead tells a walk of the paths that it is likely to take, which can spare it round trips. False ones change no answer.
+// It does not wait, and may be called while the walk is reading.
+func (c *Client) LookAhead(walk *Forecast, paths []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tree.LookAhead(walk, paths)
+}
+
+// expectWay has a walk's first renewal go to all shards that the cache expects on a way.
+func (c *Client) expectWay(walk *Walk, from Node, dirs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tree.ExpectWay(walk, from.id(), dirs)
+}

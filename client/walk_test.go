@@ -27,6 +27,24 @@ func (w *world) beginWalk() context.Context {
 	return walk.Context(w.ctx)
 }
 
+func TestACallAfterARestTakesOneRoundTrip(t *testing.T) {
+	runWithoutTerms(t, 1, func(w *world) {
+		const delay = 5 * time.Millisecond
+		w.mkdir(w.b, "shot")
+		w.Net.SetConditions(simnet.Conditions{Delay: delay})
+		miss := func() { w.fails(second(w.a.FS().Stat(w.beginWalk(), "shot/new")), syscall.ENOENT) }
+		for range 5 { // These bring the leases.
+			time.Sleep(2 * time.Second)
+			miss()
+			miss()
+		}
+		for range 3 {
+			time.Sleep(time.Minute)
+			w.within(3*delay, miss)
+		}
+	})
+}
+
 // dirOnAnotherShard makes a directory at the top that the root's shard does not keep.
 func (w *world) dirOnAnotherShard(prefix string) string {
 	for i := 0; ; i++ {
@@ -216,6 +234,30 @@ func TestAStepFromARemovedDirectoryAsksTheShard(t *testing.T) {
 			if errno := client.Errno(err); errno != syscall.ENOENT && errno != syscall.ESTALE {
 				t.Errorf("%s is gone, but its lookup gave %v", at.Name, err)
 			}
+		}
+	})
+}
+
+func TestAPathOfTheLibraryTakesOneRoundTripAtAnyDepth(t *testing.T) {
+	runWithoutTerms(t, 3, func(w *world) {
+		const shot = "a/b/c/d/e/f"
+		w.ok(w.b.FS().MkdirAll(w.ctx, shot, 0o755))
+		time.Sleep(quiet)
+		w.stat(w.a, shot)
+		reads := func() (sum uint64) {
+			for _, method := range []string{"stat", "lookup", "list", "renew", "renew_at_once"} {
+				sum += w.a.Counters().Calls[method]
+			}
+			return sum
+		}
+		for i := range 3 {
+			frame := fmt.Sprint(shot, "/", i)
+			w.ok(w.b.FS().Symlink(w.ctx, "target", frame+".other")) // So the directory has no lease.
+			w.stat(w.a, "a")
+			before := reads()
+			w.ok(w.a.FS().WriteFile(w.ctx, frame+".tmp", []byte("pixels")))
+			w.ok(w.a.FS().Rename(w.ctx, frame+".tmp", frame, 0))
+			w.atMost("calls for the two paths of a save", reads()-before, 2*3) // A round trip is one call to each of three metas at most.
 		}
 	})
 }

@@ -54,13 +54,13 @@ func (c *Client) KeptXattr(ctx context.Context, dir Node, snapshot Snapshot, nam
 func (c *Client) nearestXattr(ctx context.Context, dir Node, snapshot Snapshot, name string, orLive bool) ([]byte, error) {
 	var dirs []Node // The nearest is first.
 	var err error
-	live := dir.Ino
+	live := dir.Live()
 	if snapshot.Sequence != 0 {
-		live = snapshot.Dir
-		err = c.climb(ctx, Node{Snapshot: snapshot.Sequence, Ino: dir.Ino}, live, func(a Attr) { dirs = append(dirs, a.Node) })
+		live = Node{Ino: snapshot.Dir}
+		err = c.climb(ctx, Node{Snapshot: snapshot.Sequence, Ino: dir.Ino}, live.Ino, func(a Attr) { dirs = append(dirs, a.Node) })
 	}
 	if err == nil && orLive {
-		err = c.climb(ctx, Node{Ino: live}, 0, func(a Attr) {
+		err = c.climb(ctx, live, 0, func(a Attr) {
 			if a.Node.Ino != snapshot.Dir {
 				dirs = append(dirs, a.Node)
 			}
@@ -115,6 +115,5 @@ func (c *Client) changeXattr(ctx context.Context, node Node, request *pb.SetXatt
 		return syscall.ERANGE
 	}
 	request.Ino = node.Ino
-	step := &pb.Step{Op: &pb.Step_SetXattr{SetXattr: request}}
-	return c.submit(ctx, c.operation(step, func() { c.tree.Doubt(c.inode(node)) }, nil))
+	return c.committer.SetXattr(ctx, callerOf(ctx), request, node.Tag)
 }

@@ -10,7 +10,7 @@ The mount refused ACLs, so `cp -a` and `rsync` fell back to the mode. The group 
 6374c5b kept them among the extended attributes. That no longer works: the library of every release stores attributes of any name, so an old
 `SetXattr`, and an old `Make` below it, would have had another result in a replay, and junk could have passed for an ACL.
 Now the inode has two fields, and `SetAttr` sets them. That needs no level, leaves such old attributes as harmless as they were,
-and brings the shard's [check of the owner](bug-former-owner-can-chmod.md) along. The price is a line each in the diff, the rollback, the weights and the scopes.
+and brings the shard's [check of the owner](limits/bug-former-owner-can-chmod.md) along. The price is a line each in the diff, the rollback, the weights and the scopes.
 
 The shard applies a default ACL or the umask when it makes a file, since another mount may be changing that default.
 Three entries of an ACL repeat the mode. They are stored blank, so no code that changes a mode has to know of ACLs.

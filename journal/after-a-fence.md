@@ -47,4 +47,4 @@ nothing: without a release the change still fails.
 ## The final release was not enough
 
 The chosen rule let an exit count as the report, and `render >frame && touch done` then left `done` beside an empty frame. A release now
-counts only if the writer's own `close` received the error: see [that bug](bug-mount-done-marker-without-frame.md).
+counts only if the writer's own `close` received the error: see [that bug](fixed/bug-mount-done-marker-without-frame.md).

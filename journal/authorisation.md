@@ -27,7 +27,7 @@ clocks, and a renewal in each long read. A write needs only the session's pass: 
 nothing until a shard takes the commit, and that checks the lease.
 
 The secret reaches a store when it joins. So a store that restarts while the timeline is down serves no
-client's reads until that is back; without TLS it does. [That was fixed later.](bug-restarted-store-needs-the-timeline.md)
+client's reads until that is back; without TLS it does. [That was fixed later.](fixed/bug-restarted-store-needs-the-timeline.md)
 
 ## One name, one content
 

@@ -86,7 +86,7 @@ On real processes, truncating a file of 50,000 objects that a snapshot held took
 
 The end of a session frees 8 MiB of records at once, which is a few thousand ordinary files. The rest stay leased until they are swept.
 
-**What was still not bounded then.** The start of a rollback, deep trimming, many closes at once and files with many links. We [later did count work](bug-security-one-truncation-stops-a-shard.md)
+**What was still not bounded then.** The start of a rollback, deep trimming, many closes at once and files with many links. We [later did count work](fixed/bug-security-one-truncation-stops-a-shard.md)
 as it is applied.
 
 ## Inherited snapshots

@@ -88,7 +88,7 @@ The target of 2 has therefore not been confirmed on a quiet machine since this c
 
 ## Many mounts on one address
 
-With [30 busy mounts on one address](bug-paced-calls-starve.md) (seed 216747436), reads and writes still wait, which breaks T5. The cause is pacing, and not busy cores.
+With [30 busy mounts on one address](fixed/bug-paced-calls-starve.md) (seed 216747436), reads and writes still wait, which breaks T5. The cause is pacing, and not busy cores.
 Scratch counters showed a paced store sending about 50 MB/s,
 with up to 28 connections asleep in `pace`. These are single runs of 40 s with faults, on five reserved cores. The modest mount is the one with an address of its own.
 
@@ -111,7 +111,7 @@ The roofline is the budget. An address gets 62 MB/s at a store, so each of 30 mo
 We had expected the discount to triple that rate on idle cores. The likely reason why it did not is from reading, and was not measured: a read is charged only with its reply. So all waiting connections wake together
 when the debt is paid, and start all of their reads at once. Those are slow, pay in full, and leave a new debt. A write is charged beforehand, and waits for one such round for each MiB,
 which fits the longest waits being on the mounts that save frames. The next thing to try is to charge a read for its length before the connection's next frame is read, together with the discount.
-[Spare turns](bug-one-address-shares-62-megabytes.md) ended it instead.
+[Spare turns](fixed/bug-one-address-shares-62-megabytes.md) ended it instead.
 
 ## What is left
 

@@ -2,6 +2,8 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: A rename of a former ancestor into the working directory gives EINVAL, if another mount or a rollback has moved a directory between them. `cd` again.
+
 **Found by** An independent tester of the promises (a model). ced2b657 does the same.
 
 **Seen** 2 of 2, with no fault. A shell worked in `seq/shot/render`, and another mount moved `shot` out of `seq`. Moving `seq` into the working directory then failed, at every try (S7).

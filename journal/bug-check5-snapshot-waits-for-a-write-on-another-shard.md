@@ -2,6 +2,8 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: A snapshot waits for a crew that is down and holds nothing of it, if its own mount has an unconfirmed write there. Take it from another mount.
+
 **Found by** An independent tester of the promises (a model). ced2b657 does the same.
 
 **Seen** 2 of 2. A crew was paused, and a program wrote a line to a log on it. A snapshot from that mount of a shot on other crews then waited (Y10). Other mounts could take it.

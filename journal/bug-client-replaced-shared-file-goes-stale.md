@@ -2,6 +2,8 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree.
+
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
 
 

@@ -2,11 +2,13 @@
 
 **State** Partly fixed.
 
+**Known issue** Hang or false error: A user's nested task is killed if its live directory is moved away and back, and another program misses it meanwhile.
+
 **Found by** An independent tester of the connectors (a model).
 
 **Seen** A nested `realmfs pin` said "no such file or directory", and `getcwd` could fail. It was in no release.
 
-**Cause** The task's bind [is of the real directory](bug-task-directory-lock-excludes-nobody.md). An outsider's failed lookup made the kernel drop its name, and the next lookup gave a new node.
+**Cause** The task's bind [is of the real directory](fixed/bug-task-directory-lock-excludes-nobody.md). An outsider's failed lookup made the kernel drop its name, and the next lookup gave a new node.
 
 **Fix** A directory that comes back to a name gets the node that it had there, if the kernel still has it. That also restores its locks, and others' working directories.
 The task's paths end at the bind, so its next use sends a guide to look the name up.

@@ -2,6 +2,8 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: At 70 ms from the servers, each file that is read by a live path takes 0.3 to 1.8 s.
+
 **Kind** Hangs and crashes.
 
 **Seen** `realmfs torture --site --no-read-leases --tls --erasure --tasks --seed 2 --duration 50s` found 13 violations of P5 and of progress, and no wrong answer.
@@ -26,6 +28,6 @@ So the limit can be kept only by a reader who pins or mounts the snapshot. The j
 | Median reading of a tree, ms | 274, 376 | 571, 609 |
 
 So the failure is not new, but it has become more likely. Each release played its own load, with its own options for the mounts. Which fix costs that time was not traced.
-[Some needless round trips](bug-steps-repeat-their-round-trips.md) have gone since. Under the race detector the margin is still narrow.
+[Some needless round trips](fixed/bug-steps-repeat-their-round-trips.md) have gone since. Under the race detector the margin is still narrow.
 
 **Test** `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds`, in the simulation. No test in the suite runs the command above.

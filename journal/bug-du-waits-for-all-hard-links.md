@@ -2,6 +2,8 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: After a directory with hard links is moved, `du` and exact quotas wait while its shard checks all such links.
+
 **Found by** Developers and their second readers (models).
 
 **Seen** In a unit test, the move of a directory with one link leaves work for a thousand unrelated files. It was not timed on a cluster.

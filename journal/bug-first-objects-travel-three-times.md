@@ -2,9 +2,11 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: On a slow link the first objects travel three times, so at 32 KiB/s a read or a write stalls for a minute or two.
+
 **Found by** Developers and their second readers (models).
 
-**Seen** In the simulation, at 32 KiB/s, one run each. The loss stops growing, so this is no collapse. The stall that [was once seen](bug-store-read-collapses-on-a-slow-link.md) at 1 Mbit/s behind a queue of 1 s was not tried again.
+**Seen** In the simulation, at 32 KiB/s, one run each. The loss stops growing, so this is no collapse. The stall that [was once seen](fixed/bug-store-read-collapses-on-a-slow-link.md) at 1 Mbit/s behind a queue of 1 s was not tried again.
 
 | MiB | The link needs | Read | Write |
 |--:|--:|--:|--:|

@@ -2,6 +2,8 @@
 
 **State** Partly fixed.
 
+**Known issue** Hang or false error: In a reserved destination, a read-only mapping waits while another program on its mount has the file open with `O_RDWR`. End that, or delete the snapshot `.receiving-TIME`.
+
 **Kind** Hang. Reservations caused it, and the last release lacks it.
 
 **Found by** An independent tester of the copies' fixes (a model).
@@ -14,8 +16,8 @@
 A mount in a container looks every 2 s whether any process of the host still has the file for writing. The first version lacked that, and its test failed there.
 
 **What is left** While a living program has the file open with O_RDWR, every mapping of it on that mount waits. So it does after a kill, in a container without the host's procfs. A `read` does not wait.
-Mappings of one inode share their pages, and FUSE tells of no store. So a page that the reader got could take [a store that nothing can save](bug-library-sync-drops-a-mapped-write.md).
-An inode of its own for the reader would [miss the stores](bug-second-inode-of-a-reader.md) that follow the reservation. A write-back that waited for its end would hold up all changes of that mount, which may be the receiver's.
+Mappings of one inode share their pages, and FUSE tells of no store. So a page that the reader got could take [a store that nothing can save](fixed/bug-library-sync-drops-a-mapped-write.md).
+An inode of its own for the reader would [miss the stores](fixed/bug-second-inode-of-a-reader.md) that follow the reservation. A write-back that waited for its end would hold up all changes of that mount, which may be the receiver's.
 Those are all the choices, since the reader's page is either the writer's too or not, and a mapping can become writable with no request. The wait is the only one that loses nothing and misleads nobody.
 
 **Test** `TestOthersAtADestination`, "read pages for which a killed program had waited". The reproducer said "right". It now leaves the first program alive, and is expected to fail.

@@ -2,6 +2,8 @@
 
 **State** Partly fixed: not always where the first recovery has repeated the rollback.
 
+**Known issue** Hang or false error: If a recovery on the wrong disks has repeated a rollback, the right disks can leave its target at `NAME.half-done-ERA`, whole or with parts in `lost+found`.
+
 **Found by** An independent tester of the recovery's fixes (a model).
 
 **Seen** Old disks were started by mistake, and then the right ones. A clone, or a rollback that could not be repeated, is whole again but stays at `NAME.half-done-ERA` (O42). ced2b657 left a part in `lost+found`.

@@ -2,13 +2,15 @@
 
 **State** Partly fixed.
 
+**Known issue** Hang or false error: A killed program with many unsaved mapped writes stays for seconds in an outage, and for all of it beyond 512 MiB. On a full cluster it stays until there is room, and can hold up its mount's cached reads.
+
 **Kind** Hangs and crashes.
 
 **Breaks** S19.
 
 **Seen** A program wrote to 300 MiB of a mapping, the stores were paused, and it was killed. It had not ended 5 s later. By reading, a full cluster does the same.
 
-**Cause** An exit waits in the kernel for the write-back of its mappings, and no signal ends that. The write-back waits for room in the log or at the stores. [Giving it up](bug-mount-killed-reader-drops-others-stores.md) would lose other programs' writes.
+**Cause** An exit waits in the kernel for the write-back of its mappings, and no signal ends that. The write-back waits for room in the log or at the stores. [Giving it up](fixed/bug-mount-killed-reader-drops-others-stores.md) would lose other programs' writes.
 128 such write-backs also take all of the kernel's background requests. On a full cluster, a read of a snapshot's file through that mount then waited too.
 
 **Fix** Once the log has stood still for 0.4 s, and no link is carrying a write, write-backs pass the backlog and the wait for room (`client/overdraft.go`). They stay in the log's order, so nothing else has to know of them.

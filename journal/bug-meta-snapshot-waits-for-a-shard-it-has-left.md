@@ -2,6 +2,8 @@
 
 **State** Partly fixed: from level 3 on, unless the shard goes down before the timeline has asked it.
 
+**Known issue** Hang or false error: A snapshot can wait for a shard that went down just after its last file had left the directory by a rollback, or beside one or other changes across shards.
+
 **Found by** An independent tester of the metadata (a model). Line numbers are those of ced2b657.
 
 A file of another shard is moved into a shot and out again. Later that shard's crew is paused. `mkdir shot/.snap/review` then waits, until the script kills it after 30 s.
@@ -21,7 +23,7 @@ By reading, a subdirectory that was removed or moved away does the same, so a lo
 Snapshots, pins and `--flush` do without such a shard. Whatever brings it back clears the note all the way up, and a recovery voids all notes.
 
 An inode can arrive between the shard's answer and the command. So the command reads the events since the answer's position, and passes over each directory that something has entered. It passes over all if a restore has run.
-Diffs, deletions, holds, reservations and [recoveries](bug-fix2-recovered-shard-haunts-a-snapshot.md) still use the set that only grows, since they concern the past too.
+Diffs, deletions, holds, reservations and [recoveries](fixed/bug-fix2-recovered-shard-haunts-a-snapshot.md) still use the set that only grows, since they concern the past too.
 
 **Test** `leaving_test.go` in `internal/lab/sim`. Its first test fails without the fix, and its second if the command trusts the shard's answer. The first reproducer, with `--seats 3`, says "right". An independent tester (a model) checked 1,098 snapshots after 1,381 random moves.
 

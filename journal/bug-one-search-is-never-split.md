@@ -2,9 +2,11 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: Each change to a file with hard links below very many directories holds up its shard.
+
 **Seen** In a unit test, by the count of work: a file with links at the bottom of 100 separate chains of 2,000 directories takes one command past its budget. On a busy machine the search took 0.5 s, the count for quotas 0.8 s and the check for a frozen tree 0.8 to 1.4 s. It was not timed on a cluster.
 
-**Cause** A command ends [at a budget](bug-security-one-truncation-stops-a-shard.md), but only between searches. One search visits each directory that has been above the file, in the time since it last changed.
+**Cause** A command ends [at a budget](fixed/bug-security-one-truncation-stops-a-shard.md), but only between searches. One search visits each directory that has been above the file, in the time since it last changed.
 Only the number of directories that a user has made bounds that. The count for quotas and the checks of a credential's subtrees climb in the same way. A single event that moves many directories has one search for each.
 Former parents that only a deleted snapshot held are climbed again for each move, until they have been trimmed.
 
@@ -22,6 +24,6 @@ A cure has to serve all who climb from a file's links: the holders, the quotas, 
 
 **Test** `TestOneChangeToAFileStaysWithinABudgetHoweverManyDirectoriesAreAboveIt` in `internal/meta/shard/records/search_test.go`. It is expected to fail.
 
-**Known issue** Each change to a file that has hard links below hundreds of thousands of different directories holds up its shard, for longer the more there are. Only intent builds such a file; remove its links.
+**What is left** Each change to a file that has hard links below hundreds of thousands of different directories holds up its shard, for longer the more there are. Only intent builds such a file; remove its links.
 
 **Attack** None, since no fix was kept.

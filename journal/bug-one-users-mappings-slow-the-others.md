@@ -2,6 +2,8 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: A user who maps hundreds of files for writing slows every change on that mount.
+
 **Found by** Reading (a model), and [then measured](weaknesses-and-promises.md#measured).
 
 **Seen** With 500 files mapped for writing, root's `mkdir` on that mount took 380 ms instead of 4.

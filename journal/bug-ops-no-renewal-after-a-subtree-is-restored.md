@@ -2,6 +2,8 @@
 
 **State** Open.
 
+**Known issue** Hang or false error: Running mounts take up no renewal once a subtree of their credential has been removed and made again. Mount them anew.
+
 **Found by** An independent tester of the operator's tools (a model). It also shows on ced2b657.
 
 **Seen** `credential issue` succeeded. Running mounts refused the renewal, said so only in their logs, and lost their sessions at the expiry.

@@ -2,6 +2,8 @@
 
 **State** Partly fixed.
 
+**Known issue** Hang or false error: Among thousands of sessions, a client needs up to 17 s to leave a busy leader that pauses, or to go round a broken link.
+
 **Kind** Hangs and crashes.
 
 **Seen** 3,000 pinned sessions against three metas on one core never finished, and saves stood still:

@@ -2,6 +2,8 @@
 
 **State** Partly fixed. No number of addresses takes the memory for another machine's heartbeats. Hundreds can still stall its saves.
 
+**Known issue** Hang or false error: A hostile machine with hundreds of addresses can stall, or get fenced, all that share its credential.
+
 **Kind** Security; loss of other machines' unconfirmed writes and locks.
 
 **Promise** docs/security.md: a client cannot take the memory that servers need "for heartbeats", and "thousands of machines may share one credential". P5 fences only a client that cannot be reached.
@@ -20,7 +22,7 @@ A stalled client had a second way to a fence: it could not answer a recall, sinc
 Closing connections of the address that has the most connections was built, and taken out again. That address may be an honest host with many mounts, which would lose its heartbeats' connections.
 
 **What is left** A server cannot tell one machine with N addresses from N machines, so that machine gets N parts. From about 220 addresses on, a part is less than one write of 1 MiB, and the others' writes
-get in only when the attacker leaves a gap. The largest commits need more than a part from about 25 addresses on. Such a client waits, and loses nothing unless a recall is kept waiting for 30 minutes.
+get in only when the attacker leaves a gap. The largest commits need more than a part from about 25 addresses on. Such a client waits, and loses nothing to a recall unless [none of its writes gets in](recalls-and-progress.md) for 29 minutes.
 By arithmetic, thousands of addresses can also keep out a fourth poll at one node, or a poll that names thousands of open files. A recall or a roll call then still fences that client.
 A host with many mounts needs a larger part: 125 mounts that poll two shards at one node exceed theirs from about 120 addresses on.
 Probes for a new leader, and heartbeats that go by way of another node, share the memory of those three polls there. And each address still has its own share of time, so many can keep a server's processors busy.
@@ -43,7 +45,7 @@ The next writer of a file waits for a holder that is being turned away. `Failure
 With every refusal and eviction logged, the main job and a launch by 200 clients of the library had none, on one credential and one address. `TestTwoHundredMountsOnOneCredentialAreRefusedNothing` and
 `TestAFarmThatWantsMoreThanItsShareLosesNoConnection` check the accounts of farms with an address for each machine.
 
-**Known issue** A hostile machine with hundreds of addresses can stall the saves of all that share its credential, and keep a server's processors busy. It can get a host with many mounts fenced, and with thousands of addresses any machine. With 65,536 it can make a server hold 5 GiB beyond its credential's share. Give untrusted machines credentials of their own.
+**What is left** A hostile machine with hundreds of addresses can stall the saves of all that share its credential, and keep a server's processors busy. It can get a host with many mounts fenced, and with thousands of addresses any machine. With 65,536 it can make a server hold 5 GiB beyond its credential's share. Give untrusted machines credentials of their own.
 
 **Attack** A second reader read the rules and ran these.
 
@@ -52,7 +54,7 @@ With every refusal and eviction logged, the main job and a launch by 200 clients
   The tasks took 18 s on a busy machine, which says nothing about the cost. Ten seconds of the main job on four mounts had no refusal either. Those shared a supervisor's credential, since the job deletes snapshots.
 - **A change of leader in a flood of connections.** With 2,048 descriptors for each server, 560 addresses dialled each meta again whenever they were closed, 177,000 times in 55 s. A client with the same credential
   connected meanwhile, and the timeline's leader was killed. Its 114 saves took 0.8 s at most, and it kept its session and an open frame. That was one run.
-- **An honest farm that wants more than its share** [got almost no answers](bug-full-share-answers-nobody.md) in a model. That is fixed.
+- **An honest farm that wants more than its share** [got almost no answers](fixed/bug-full-share-answers-nobody.md) in a model. That is fixed.
 
 By reading, an eviction loses nothing, since it looks like any broken connection. The 30 minutes give a hostile client nothing new, as it could always claim to be sending. Relayed heartbeats were not run under attack.
 The memory that addresses have of their own is in no pool. Only the limits on connections bound it, and at a meta node those of the other metas count too, since they pass calls on.

@@ -2,11 +2,13 @@
 
 **State** Partly fixed.
 
+**Known issue** Hang or false error: Beside a backup, coding or deleting files can use up the last room, within ten minutes of a write that found none.
+
 **Found by** An independent tester of the operator's tools (a model).
 
 **Seen** With 29 MB free, a third of 200 MB was deleted. Half a minute later every save gave ENOSPC.
 
-**Cause** New stripes free nothing while a backup keeps what they replace. [An earlier fix](bug-upgrade-narrowing-fills-the-cluster.md) heeded that only for a change of width.
+**Cause** New stripes free nothing while a backup keeps what they replace. [An earlier fix](fixed/bug-upgrade-narrowing-fills-the-cluster.md) heeded that only for a change of width.
 
 **Fix** While there is a backup, all coding but rescues leaves an eighth of each store. A cluster that is full already still codes, or with one backup after another it would never get its room back.
 

@@ -270,7 +270,7 @@ The checker wrote none of the code. Fixes were still landing, so the runs are of
 - **Run 6 broke the 5 s limit ten times**, with 5.1 to 7.5 s for reading or removing a tree. It had no read leases, and shared eight cores with two other clusters, where each needs five.
   A name took 15 to 45 ms to read, whether or not another mount was paused. Run 7 had those cores to itself, took 5 to 16 ms, and passed. But its final reading needed 98 s of the 120 that are allowed.
   So without leases, which is the default on a virtual machine, there is little to spare.
-- **In run 15, 9,139 calls took 20 to 124 s.** Its judge excused them for nearby faults. We don't: it is [a new bug](bug-paced-calls-starve.md), which 34e1abb has too.
+- **In run 15, 9,139 calls took 20 to 124 s.** Its judge excused them for nearby faults. We don't: it is [a new bug](fixed/bug-paced-calls-starve.md), which 34e1abb has too.
 
 Of the 129 [promises](../docs/promises.md), **53 held, 52 are broken, and 24 were not checked**. Each of the 67 open or partly fixed bugs breaks a promise, whether or not a run showed it.
 "Held" says only that those runs found no breach. They were short, and reading the code has found far more bugs than runs have.
@@ -319,12 +319,12 @@ Run 19 (seed 930022, 44 faults, 2,331 cases) had that mended, and found nothing.
 The checker wrote none of the product's code. Fixes were still landing, so the runs are of several commits, from **fd6abf4** to **6bbb8da**, and each row below names its own.
 **No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
 
-- **Snapshots held part of a `writev`** in runs 10, 13, 17, 30, 33 and 37, always one made through the mount in a container. That is [what is left of a known bug](bug-mount-write-cut-in-half.md).
-- **`..` from a moved directory gave ESTALE** while servers were faulted, in runs 10, 17 and 30. That is [a new bug](bug-check-dotdot-fails-during-an-outage.md), which came with a fix, and has since been fixed.
-- **On a full cluster, all changes of a mount stood still for 50 s** in run 25, and writes waited up to 111 s for ENOSPC. The judge excuses that. We don't: it is [a new bug](bug-check-full-cluster-holds-up-deleting.md), which came with two fixes. The standstill has since been fixed, except for cached writes.
-- **A forced recovery on current disks repeated a whole rollback** in run 20. That did no harm there, but it [could take later saves out of a shot](bug-check-recovery-on-latest-disks-undoes-saves.md), which is fixed now.
+- **Snapshots held part of a `writev`** in runs 10, 13, 17, 30, 33 and 37, always one made through the mount in a container. That is [what is left of a known bug](limits/bug-mount-write-cut-in-half.md).
+- **`..` from a moved directory gave ESTALE** while servers were faulted, in runs 10, 17 and 30. That is [a new bug](fixed/bug-check-dotdot-fails-during-an-outage.md), which came with a fix, and has since been fixed.
+- **On a full cluster, all changes of a mount stood still for 50 s** in run 25, and writes waited up to 111 s for ENOSPC. The judge excuses that. We don't: it is [a new bug](fixed/bug-check-full-cluster-holds-up-deleting.md), which came with two fixes. The standstill has since been fixed, except for cached writes.
+- **A forced recovery on current disks repeated a whole rollback** in run 20. That did no harm there, but it [could take later saves out of a shot](fixed/bug-check-recovery-on-latest-disks-undoes-saves.md), which is fixed now.
   The run's three violations were [a mistake of the judge](test-changes.md#a-recoverys-snapshot-is-no-undo-snapshot).
-- **Removing a tree took 5 to 14 s** in runs 12 and 15, which each shared eight cores with another cluster. [Its cause](bug-slow-removal-of-a-tree.md) has since been removed.
+- **Removing a tree took 5 to 14 s** in runs 12 and 15, which each shared eight cores with another cluster. [Its cause](fixed/bug-slow-removal-of-a-tree.md) has since been removed.
 - **A forced recovery cancelled a rollback that had changed nothing**, with ECANCELED, in run 32. That is as [documented](../docs/recovery.md), but the judge does not allow it, and was left so then.
 
 Of the 129 promises, 92 held, 34 were broken, and 3 were not checked.
@@ -377,11 +377,11 @@ servers are killed or paused, and checks the answers at once. None found a breac
 The checker wrote none of the product's code. Fixes were still landing, so the runs are of several commits, from **afa6f75** to **80a2bac**, and each row below names its own. Most had this check's [changes to the judge](test-changes.md#known-failures-hide-no-new-ones) on top.
 **No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
 
-- **Snapshots held part of a `writev`** in many runs with `--wide`, always one made through the mount in a container. That is [what is left of a known bug](bug-mount-write-cut-in-half.md).
-- **All changes through the mount in a container stalled for 5 s at a time** in runs 1 and 30, so that removing a tree took 20 s. That was [a new bug](bug-mount-change-waits-for-the-top-that-it-has-locked.md), which came with a fix, and is fixed.
+- **Snapshots held part of a `writev`** in many runs with `--wide`, always one made through the mount in a container. That is [what is left of a known bug](limits/bug-mount-write-cut-in-half.md).
+- **All changes through the mount in a container stalled for 5 s at a time** in runs 1 and 30, so that removing a tree took 20 s. That was [a new bug](fixed/bug-mount-change-waits-for-the-top-that-it-has-locked.md), which came with a fix, and is fixed.
   Runs 31 and 12 provoked it as run 30 did, and no longer had it.
-- **`..` from a moved directory gave ESTALE after 32 s** in run 11, in the container, and took 5.1 s in run 12. That too is [what is left of a known bug](bug-mount-dotdot-acts-in-old-parent.md).
-- **On a nearly full cluster with 48 more writers, writes waited up to 225 s** for room or for ENOSPC in runs 2 and 36. No promise bounds that wait, so the judge allows it. It was [a bug](bug-queue-for-room-stretches-the-wait.md) all the same. Calls that write no data took 9 s at most.
+- **`..` from a moved directory gave ESTALE after 32 s** in run 11, in the container, and took 5.1 s in run 12. That too is [what is left of a known bug](fixed/bug-mount-dotdot-acts-in-old-parent.md).
+- **On a nearly full cluster with 48 more writers, writes waited up to 225 s** for room or for ENOSPC in runs 2 and 36. No promise bounds that wait, so the judge allows it. It was [a bug](fixed/bug-queue-for-room-stretches-the-wait.md) all the same. Calls that write no data took 9 s at most.
 - **The judge was wrong** in runs 22 and 25. It demanded snapshots whose requests had failed, and took a schedule's names to be unique though clocks were set back. [Without those mistakes](test-changes.md#known-failures-hide-no-new-ones), both records pass.
 
 Of the 129 promises, 100 held and 29 were broken.
@@ -452,15 +452,15 @@ The checker wrote none of the code that the first runs met, at **5028421**. Late
 The runs marked F repeat the check after the fixes: most at **c30a865**. Two small fixes followed, so six runs were made at **44ed1c2**, and four at **ca0e63a**, which has the last fix.
 **No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
 
-- **An open descriptor read old bytes** in run 62, after a pause that its mount's clocks did not show. That is [a new bug](bug-paused-vm-reads-old-bytes.md), fixed for such reads and not for some attributes. The same seed then passed.
-- **On a nearly full cluster, writes waited up to 254 s** for ENOSPC in run 21, where 90 s are documented. The judge allows that, but it was [a bug](bug-queue-for-room-stretches-the-wait.md), which is fixed.
+- **An open descriptor read old bytes** in run 62, after a pause that its mount's clocks did not show. That is [a new bug](fixed/bug-paused-vm-reads-old-bytes.md), fixed for such reads and not for some attributes. The same seed then passed.
+- **On a nearly full cluster, writes waited up to 254 s** for ENOSPC in run 21, where 90 s are documented. The judge allows that, but it was [a bug](fixed/bug-queue-for-room-stretches-the-wait.md), which is fixed.
 - **Snapshots held part of a `writev`** in most runs with `--wide`, always one made through the mount in a container. [A marker](marker.md) now finds the end of such a write.
 - **Calls broke the limits on delay** in runs 25, 52, 62, 73, 75, 101 and 103, on crowded cores. They took 5 to 8 s, or up to 22 s to read a whole tree. The machine's load was 160 to 490.
   On cores of their own, six of those seeds kept the limits. In run 101b two readings of a snapshot still took over 5 s, while all other calls were slower too. That points to the machine, and does not prove it.
 - **Without read leases, reading whole trees was too slow** in runs 92, 121 and 121b, though they had cores of their own. It took 5 to 8 s, or 23 s beside faults, and twice the final reading did not end in its two minutes.
-  Each step of a path [asks a server](bug-reads-paused-vm-mount.md) there. Run 121b lacks the fix for run 62, and was the slower one. Run F16 kept the limits without leases.
+  Each step of a path [asks a server](fixed/bug-reads-paused-vm-mount.md) there. Run 121b lacks the fix for run 62, and was the slower one. Run F16 kept the limits without leases.
 - **One listing of a schedule's snapshots took 36 s** in run F8. It began while its mount was cut off for 5 s, and that mount's other calls went on afterwards. Its answer was right.
-  The mount's wall clock had been set back meanwhile. That is [a new bug](bug-clock-set-back-holds-a-call.md), which is fixed.
+  The mount's wall clock had been set back meanwhile. That is [a new bug](fixed/bug-clock-set-back-holds-a-call.md), which is fixed.
 - **One read beside a paused proxy took 1.01 s** in run F36, where the script allows 1 s; the others took 0.51 s. By the code, a proxy that is also a member of the group is waited for twice. That was not confirmed.
 
 Of the 129 [promises](../docs/promises.md), **99 held, 30 are broken, and 0 were not checked**. Of the 38 open or partly fixed bugs, 37 break a promise, whether or not a run showed it.
@@ -686,7 +686,7 @@ One more run never began, since its program had not been built.
 
 ### Thirty mounts on one address
 
-The load that [broke T5](bug-paced-calls-starve.md) was repeated on 7d0d5490 with an outside recorder: TLS, leases, 200 s and 32 faults (seed 216747436). No call failed, and no answer was wrong.
+The load that [broke T5](fixed/bug-paced-calls-starve.md) was repeated on 7d0d5490 with an outside recorder: TLS, leases, 200 s and 32 faults (seed 216747436). No call failed, and no answer was wrong.
 But 8 calls took over 5 s before any fault, and 13 over 20 s: a write 27 s, and a read 36 s. The longest `stat` took 2.4 s. A first try (99719636) founded no cluster, since that recorder made no file `FOUND`.
 
 ### Outside suites, and an old kernel

@@ -12,7 +12,7 @@ Neither of its two rigs is a part of the project, and neither is sharp on B2.
 | Run | Result |
 |---|---|
 | r1 r2 r4 r6 r8 | Passed. r6 had 137 excused errors. |
-| r3 | **Failed.** A pin took 7.4 s and a read 6.0 s, which led to [a bug](bug-record-appends-and-mappings-stall-snapshots.md). |
+| r3 | **Failed.** A pin took 7.4 s and a read 6.0 s, which led to [a bug](fixed/bug-record-appends-and-mappings-stall-snapshots.md). |
 | r5 | **Failed.** A tree's reading ended 5.6 s after its own mount's cut of 39 s. |
 | r7 | **Failed.** An append took 7.2 s and a read 5.6 s, beside a `remount` that took 24.7 s. That is not explained. |
 | c1 c2 n1 | Void, since loopback was down. |

@@ -54,7 +54,7 @@ a directory of mode 700, and the walk for a quota entered a symbolic link. They 
 - **A snapshot from the middle of a first take hid half a second take** (V9). That needed no fault, and is fixed.
 - **So did a fence just after the close of a frame** that was later the last to be rewritten. Only the newest frame was asked whether it had replaced a whole one. Now every late one is.
 - **A whole mount stood still for 26 s** (Y2) after a mapped write under a lock, because the lock's last holder was cut off with an idle write lease.
-  An unlock now gives that up; [the rest of the bug](bug-change-waits-for-a-mapped-files-writer.md) is open.
+  An unlock now gives that up; [the rest of the bug](fixed/bug-change-waits-for-a-mapped-files-writer.md) is open.
 - **Without read leases, walking a tree often takes over 5 s** (Y2). The judge counts a walk as one call, and each step of a path asks a server.
 - **The container's mount needs a reset** after some fences (Y3).
 
@@ -192,7 +192,7 @@ Every seed was drawn at random, and every run is here. Each played its rounds on
 | bb65462b | 625051966 | light tasks scenarios erasure | hung-reads, bad-sector, hard-case | No | 4 | 171 | None | |
 | bb65462b | 743737982 | light tasks scenarios wide kernel-cache | clients, leaders, full | Yes | 35 | 132 | None | |
 
-`flood`, `hung-store` and `full-newcomers` were not played. In the first failed run, a distant mount took 16 s to open `../notes` in a moved directory, and gave ESTALE. Its log shows [the open bug](bug-mount-dotdot-acts-in-old-parent.md), which needs no cache.
+`flood`, `hung-store` and `full-newcomers` were not played. In the first failed run, a distant mount took 16 s to open `../notes` in a moved directory, and gave ESTALE. Its log shows [the open bug](fixed/bug-mount-dotdot-acts-in-old-parent.md), which needs no cache.
 
 `torture` makes no ACL, punch or unnamed file. A throwaway script did, on two mounts beside 16 kills and pauses (seed 434318259), and also checked P2 for creates and renames whose names others look up.
 Its 5,068 answers were right. But its worker for punches died of a mistake in the script, so that run failed and says nothing of those.

@@ -26,7 +26,7 @@ A replica that cannot hash is absent, and never differs. The guard on the schema
 | **Keep the log and vote, but serve nobody** | Chosen. Nothing is destroyed, and the alarm stays until an operator has refilled the node. |
 
 An outvoted replica's hash counts for nothing afterwards, so a majority always stays able to serve. Without a majority the group at first went on:
-stopping the farm for what may be one harmless record seemed worse than a loud alarm. [It now stops.](bug-replicas-without-a-majority-go-on-serving.md)
+stopping the farm for what may be one harmless record seemed worse than a loud alarm. [It now stops.](fixed/bug-replicas-without-a-majority-go-on-serving.md)
 
 The finding is a key beside the group's state. In the replicated state, a refilled node would replay an old verdict on itself. In a file, a drain would leave it behind.
 

@@ -57,7 +57,7 @@ It was repeated again at 0c42b54e, where snapshots are one point in time, and mo
 
 Mounts with leases pay most. A warm pinned task makes 93 calls to servers for 39.
 
-And at 35f03d32, where [no open goes by a lease](bug-fix2-rm-follows-an-old-name.md):
+And at 35f03d32, where [no open goes by a lease](fixed/bug-fix2-rm-follows-an-old-name.md):
 
 | | Mode | ced2b657 | 35f03d32 | Ratio of medians |
 |---|---|--:|--:|--:|
@@ -89,5 +89,5 @@ And last at 50c08567. The host kept the cores waiting in the third pair of runs.
 | | Default | 1,194, 1,112, 1,599 | 1,363, 1,279, 1,715 | 1.14 |
 | | Pinned | 37, 36, 43 | 63, 42, 49 | 1.32 |
 
-The other large costs are those of two modes that are no longer given: [leases by default on bare metal](bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](bug-kernel-cache-is-wrong-after-a-pause.md).
+The other large costs are those of two modes that are no longer given: [leases by default on bare metal](limits/bug-hidden-hypervisor-gets-leases.md), and [the kernel's cache](fixed/bug-kernel-cache-is-wrong-after-a-pause.md).
 The fixes were not timed one by one. Each bug's file has its other costs.

@@ -6,16 +6,16 @@ Where the system still falls short of it, that is an open bug or a proved limit,
 | Promise | The disagreement | How it was settled |
 |---|---|---|
 | B12 B14 | No fix was planned for limits that lose data or answer wrongly. | All that have a fix left to try are open bugs in the README, or fixed. |
-| B6 | A snapshot waited for an unreachable mount. | That is [an open bug](bug-change-waits-for-a-mapped-files-writer.md) of a mount with a stalled mapped write. |
-| B4 S31 | A recovery deleted held snapshots, and a supervisor could. | [A recovery keeps them](bug-recovery-deletes-what-is-left-of-snapshots.md). Only the credential that holds one, or an administrator, can release it. |
+| B6 | A snapshot waited for an unreachable mount. | That is [an open bug](fixed/bug-change-waits-for-a-mapped-files-writer.md) of a mount with a stalled mapped write. |
+| B4 S31 | A recovery deleted held snapshots, and a supervisor could. | [A recovery keeps them](fixed/bug-recovery-deletes-what-is-left-of-snapshots.md). Only the credential that holds one, or an administrator, can release it. |
 | B3 | Some mapped writes were exempt, and some writes were cut. | Most is fixed. The rest is in the README, or among the limits where the kernel keeps no order. |
-| B5 B12 | One dead and one restarted meta stop a crew of three. | [New crews have five seats](bug-raft-one-dead-one-restarted-waits.md). |
+| B5 B12 | One dead and one restarted meta stop a crew of three. | [New crews have five seats](limits/bug-raft-one-dead-one-restarted-waits.md). |
 | S13 | 30 s or 30 minutes for the next writer. | The 30 minutes are [a bug](bug-claimed-slow-link-keeps-a-lease.md). |
 | S5 | Four exceptions to whole writes, or five. | `docs/semantics.md` names the fifth. |
-| S25 | Deleting still works on a full cluster, or can wait. | The wait is [a bug](bug-upgrade-full-domains-hang-writes-and-deletes.md), except where another program has filled the disks. |
+| S25 | Deleting still works on a full cluster, or can wait. | The wait is [a bug](fixed/bug-upgrade-full-domains-hang-writes-and-deletes.md), except where another program has filled the disks. |
 | S46 | Users' and containers' mounts give the same answers, or lose mapped bytes. | Each difference is a bug in the README, or a limit of the kernel. |
 | S7 S10 B12 | False zeros only with `--kernel-cache`, or from `sendfile` too. | The option is gone. Those of `sendfile` are a limit, and the judge excuses none. |
-| A13 A15 | No name gets a second meaning, but a lost working directory could. | Fixed for old disks. It is still [open](bug-raft-old-disks-write-lands-in-other-file.md) for machines that are put back with their memory. |
+| A13 A15 | No name gets a second meaning, but a lost working directory could. | Fixed for old disks. It is still [open](fixed/bug-raft-old-disks-write-lands-in-other-file.md) for machines that are put back with their memory. |
 | T6 | A read-only credential changes nothing, but takes locks and pins. | Readers need both. The help and `docs/credentials.md` say so. |
 | T13 | A revocation could go back in a forced recovery. | The stores keep revocations. |
 | O36 | A paused meta delays saves for under 1 s, or 4.2 s. | The 4.2 s was one run on many slow machines, and cannot be repeated on one. The README lists it with the unexplained stalls. |

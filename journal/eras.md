@@ -48,7 +48,7 @@ The changes travel as ordinary events, which gives them an order and makes them 
 
 Every recovery mends, even one that lost nothing, because no node can know that it lost nothing.
 
-A snapshot of which a part is lost was at first deleted, and [is now renamed](bug-recovery-deletes-what-is-left-of-snapshots.md), since it would otherwise show something else under the same name (P3). Each snapshot now
+A snapshot of which a part is lost was at first deleted, and [is now renamed](fixed/bug-recovery-deletes-what-is-left-of-snapshots.md), since it would otherwise show something else under the same name (P3). Each snapshot now
 lists the shards that had a part in it. At first we used the directory's present shards, which would have deleted a sound snapshot whenever
 a later `mkdir` had been dealt to the shard that was down.
 
@@ -74,5 +74,5 @@ deleted 205 snapshots, and every check passed. None of them stopped a rollback o
 
 - The comparison holds all directories in the leader's memory, and clients wait for it. We have not tried millions.
 - A crew all of whose members get old disks does not wait, and so is not forced. Its witnesses
-  [notice that](bug-raft-old-disks-make-stores-delete.md). A crew of one cannot be forced at all.
+  [notice that](limits/bug-raft-old-disks-make-stores-delete.md). A crew of one cannot be forced at all.
 - The stores' brake keeps what the lost files named. It cannot bring back what was deleted before the recovery.

@@ -160,4 +160,4 @@ Nine mistakes are planted in `internal/lab/sim/testdata/coding-*.patch`, and eac
 - Pieces share segments with new data, so compaction may copy them more than once.
 - Tiny versions are not packed. Each stripe costs 13 writes, however small it is.
 - Nothing turns stripes back into copies.
-- A rebuild used whole pieces, so four pieces that were damaged in different blocks were a loss, until [that was fixed](bug-stripe-lost-to-scattered-bad-blocks.md).
+- A rebuild used whole pieces, so four pieces that were damaged in different blocks were a loss, until [that was fixed](fixed/bug-stripe-lost-to-scattered-bad-blocks.md).

@@ -39,7 +39,7 @@ An upgrade from ced2b657 under load, with TLS and coding, had 36 faults and no v
 
 ## Leads that nobody has followed
 
-- By reading, a refusal of a term carries no recalls, yet `accept` in `client/internal/tree/leases.go` lets the walk go on using the cache. About 600,000 checked reads showed no old answer. [Since fixed](bug-walk-uses-an-answer-that-a-refusal-overtook.md).
+- By reading, a refusal of a term carries no recalls, yet `accept` in `client/internal/tree/leases.go` lets the walk go on using the cache. About 600,000 checked reads showed no old answer. [Since fixed](fixed/bug-walk-uses-an-answer-that-a-refusal-overtook.md).
 - With 48 readers, a read took 3.1 s beside ten `chmod` of a directory each second, where ced2b657 took 0.8 s.
 - A directory's rename waits for its ancestors' shards, which may hold up its mount's later saves (Y10).
 - After another mount has renamed the working directory, `pin` with relative names gives ENOENT. It may pin the wrong directory if the old name is used again.
@@ -47,7 +47,7 @@ An upgrade from ced2b657 under load, with TLS and coding, had 36 faults and no v
 - After a forced recovery on the latest disks with coding, `fsck` reported leaked copies. A developer repeated it: 56 copies when files had just been removed and coded, and none on an idle cluster.
   The stores delete nothing until the acceptance, and after it `fsck` was clean. The runbook had put such copies down to lost files alone, and is corrected.
 - A dead store that has been drained still blocks `accept-recovery`. A developer repeated it, and left it, since the runbook says so: the refusal advises `stores remove`, after which the acceptance passed.
-  A store that was drained while dead may have [the only parity of a forgotten stripe](bug-operator-accept-passes-while-parity-is-down.md).
+  A store that was drained while dead may have [the only parity of a forgotten stripe](fixed/bug-operator-accept-passes-while-parity-is-down.md).
 
 ## Verdicts
 

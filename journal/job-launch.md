@@ -67,7 +67,7 @@ The history checker found no wrong answer in any run.
 ## What is left
 
 - **The first seconds of a launch.** All clients ask one leader for the same directories, 7,700 times a second, and saves on that machine wait for seconds. The process used
-  only 2.6 of its 8 cores, so we suspect the machine's network, as in [earlier launches](the-whole-farm.md). The queue later proved to be [in the process](bug-launch-stalls-saves.md).
+  only 2.6 of its 8 cores, so we suspect the machine's network, as in [earlier launches](the-whole-farm.md). The queue later proved to be [in the process](fixed/bug-launch-stalls-saves.md).
 - **Renewals.** A busy client renews twice a second with each shard that it uses. That is 9,000 calls a second for each such shard, and it doubles or triples the others' p99.
 - **FUSE.** A second task is 8,300 requests, of which 7,400 are lookups. They bound both the single task and the crowded machines.
 - **The fault test on separate machines** was not repeated. Its load ran for 150 s without faults, from four mounts on two machines, against servers on a third.

@@ -3,7 +3,7 @@
 ## The problem
 
 A write-back carries a whole page, and the kernel says neither when a program wrote to it nor which bytes. If another mount had changed the page meanwhile, the mount saved only the bytes that differed from the page as it was read.
-That [dropped confirmed writes](bug-limit-mapped-write-is-merged-away.md) of values that the page showed already. No comparison can see those, so the page must not be changed elsewhere while it can be written here.
+That [dropped confirmed writes](fixed/bug-limit-mapped-write-is-merged-away.md) of values that the page showed already. No comparison can see those, so the page must not be changed elsewhere while it can be written here.
 
 ## The options (reasoned, but for the last)
 
@@ -26,17 +26,17 @@ The mount keeps a checksum of each page. A write-back of a page that has been wi
 | The release waits for the end of a `write`, which waits in the kernel for a page at the gate | A fill passes the gate after 100 ms, and the reclaim goes round again. |
 | A page is dropped before its thread has used it, for ever | A reclaim begins 10 ms after the first fills have ended. |
 | A cached `write` leaves whole pages in the kernel, with no fill | They count as lent if the lease was held throughout, and are dropped otherwise. |
-| The write-backs wait for room or for the stores, and the shard fences a holder after 30 s | The lease goes after 10 s of [the time that the shard counts](bug-ledger-outage-fails-a-mapped-write.md). |
+| The write-backs wait for room or for the stores, and the shard fences a holder after 30 s | The lease goes after 10 s of [the time that the shard counts](fixed/bug-ledger-outage-fails-a-mapped-write.md). |
 | The holder is unreachable | A fill goes on without the lease once the shard calls the holder silent, after 3 s, unless its program is known to write. When the lease comes, the pages are dropped if the file has changed. |
 | A page that was loaded before a lock is written under it, and the unlock then holds up the whole mount | An exclusive lock drops the pages that have no lease, and its holder counts as known to write. |
-| A remount has to give up leases, and a busy mapper would never let a reclaim end | A lease with pages that nobody wants [goes along](bug-admin-remount-lets-go-of-dirty-mapped-pages.md). |
-| A `write` keeps one lease while its source waits for another | Clients find [a ring of such writes](bug-fix-crossed-copies-from-mappings-deadlock.md), and then get each piece's pages without the lease. |
+| A remount has to give up leases, and a busy mapper would never let a reclaim end | A lease with pages that nobody wants [goes along](fixed/bug-admin-remount-lets-go-of-dirty-mapped-pages.md). |
+| A `write` keeps one lease while its source waits for another | Clients find [a ring of such writes](fixed/bug-fix-crossed-copies-from-mappings-deadlock.md), and then get each piece's pages without the lease. |
 | Mounts that fight over pages leave a remount no still moment | A fill that needs a new lease gives way to the hold, and one in 40 ms goes on, in case the work that the hold waits for needs it. |
 
 Beside six processes on three mounts that wrote to the same pages, on a crowded machine, a remount took 6 to 20 s without that, and 0.1 to 7 s with it. No call waited for over 0.5 s.
 Always giving way left drops stuck behind the pages of held fills, and never giving way while a `write` may be unfinished gained nothing.
 
-A first draft dropped all mapped pages after a remount. That would have exposed [reads into a mapping](bug-mount-read-into-mapping-lost.md) to each upgrade.
+A first draft dropped all mapped pages after a remount. That would have exposed [reads into a mapping](limits/bug-mount-read-into-mapping-lost.md) to each upgrade.
 
 ## What it costs
 

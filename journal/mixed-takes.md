@@ -1,5 +1,7 @@
 # Mixed takes
 
+These rules were those of levels 2 and 3. [A verdict without guesses](verdict-without-guesses.md) has replaced them, and bd3f0ca6 has their code.
+
 With 5 of 12 frames overwritten by a second take, every frame is there, closed and whole, so `--when-complete` succeeded at once.
 We need to know that the sequence was complete before, and to tell that from a first render with stragglers and retries.
 
@@ -22,7 +24,7 @@ Some histories stay alike: a take, a mended last frame and a whole take leave th
 **`--mixed` does not excuse an emptied pass.** Whoever mends a few frames has not said that a pass may go.
 
 **A pass that a rollback removed is not emptied.** At first we went only by the directory's mtime, which a rollback restores. In a trial with oiiotool, the next take
-changed that mtime, and `--when-complete` then waited for a fog pass that had been rolled back. So we also excused a pass if a rollback's own snapshot was the last to hold it, and an older one lacked it. [That excused too much](bug-field-unrelated-rollback-hides-an-emptied-pass.md).
+changed that mtime, and `--when-complete` then waited for a fog pass that had been rolled back. So we also excused a pass if a rollback's own snapshot was the last to hold it, and an older one lacked it. [That excused too much](fixed/bug-field-unrelated-rollback-hides-an-emptied-pass.md).
 
 ## A snapshot from the middle of the first take
 

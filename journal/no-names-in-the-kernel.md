@@ -40,7 +40,7 @@ Each of these is a thing that the kernel decides by itself. `internal/lab/e2e/mo
 - The kernel never asks where a working directory is now. After another client has moved it, `..` and the kernel's check for loops use the
   old place. We found no way to tell it that does not take the directory's lock. When we let the random comparison with a local disk move
   directories between depths, 1 of 300 sequences got EINVAL where ENOTDIR was due, and three got another of two errors that both applied.
-  That comparison therefore keeps directories at their depth, as it always has. [`..` has since been mended](bug-mount-dotdot-acts-in-old-parent.md).
+  That comparison therefore keeps directories at their depth, as it always has. [`..` has since been mended](fixed/bug-mount-dotdot-acts-in-old-parent.md).
 - The kernel reports a fatal signal like any other, and the close with which a killed process ends gets none. So a request that has waited
   for half a second still looks in procfs whether its caller is dying. No living caller's answer depends on that. Giving EINTR after
   every signal needs no procfs, but Go programs get signals all the time, and a repeated `mkdir` would then say EEXIST.

@@ -19,6 +19,7 @@ A machine that may have been paused must hear from a majority during each call. 
 | A directory's whole record is needed unless procfs shows a call that returns no attributes. | A place lease does not cover times, and no clock can bound their age. |
 | A request continues its thread's walk only under the two rules of `internal/mount/walks.go`. | The kernel does not say where a call begins. |
 
+[A count of system calls](counting-system-calls.md) has since replaced the proof behind the second rule, and this paragraph's limits.
 The mount's second rule holds for `stat`, `access`, `chdir` and an open for reading, and keeps the gap [that it had before](reading-the-new-mount.md).
 Every other call can end at the lookup of a directory, so it takes a round trip for each step.
 

@@ -2,7 +2,7 @@
 
 [A start is a recovery](raft-recovery.md). That argument assumed two things that nobody had written down: that a seat's
 earlier process is dead when a later one starts, and that whoever answers a poll has its latest disk. Testers broke
-[the first](bug-raft-replaced-meta-returns-and-votes.md) and [the second](bug-raft-old-disk-vouches-for-an-empty-one.md).
+[the first](fixed/bug-raft-replaced-meta-returns-and-votes.md) and [the second](fixed/bug-raft-old-disk-vouches-for-an-empty-one.md).
 The code is in `internal/meta/replica`: `runs.go`, `outweighsSilence` in `recovery.go`, and `link.go`.
 
 ## Terms
@@ -45,7 +45,7 @@ So (a) is safe however many other disks are old or empty. With (b), every seat o
 **What it does not cover.**
 
 - A majority of bad seats. Their state equals one in which the decision was never made.
-- Two old disks in (c), beside a silent member. Four answers after a power cut look the same with two old disks as with none. The stores [may notice](bug-raft-old-disks-make-stores-delete.md).
+- Two old disks in (c), beside a silent member. Four answers after a power cut look the same with two old disks as with none. The stores [may notice](limits/bug-raft-old-disks-make-stores-delete.md).
 - A virtual machine that is put back with its memory. It is the same run, so its rank is right. If it promised to B while C was cut off, and returns to C while B is cut off, then A and C see exactly what they would had it never promised.
 - The polls of a forced recovery and of a restore, which an operator asks for in order to go on without proof.
 - Until the cluster is at level 3, ranks are kept only in memory, and a process of the release before has none, and is heard as it was. Its answers count as proven in (a), and do not deny (c).
@@ -84,4 +84,4 @@ So (a) is safe however many other disks are old or empty. With (b), every seat o
 ## Its second reader
 
 An independent tester (a model) checked the argument against the code, and found that it holds. It read replays and transfers only as diffs, and saw no promise counted from them.
-Stand-ins held in crews of three and five, and so did the runbook for backups with two crews, a drain and ordinary mistakes. It found [one way to lose a better disk](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md), of which the argument says nothing.
+Stand-ins held in crews of three and five, and so did the runbook for backups with two crews, a drain and ordinary mistakes. It found [one way to lose a better disk](fixed/bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md), of which the argument says nothing.

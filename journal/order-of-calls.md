@@ -9,6 +9,7 @@ That wait cannot go. But a write that arrives *during* the call is concurrent wi
 **Decision** A change of a name takes its place in the log as of the latest lookup of that name (`internal/mount/begun.go`, `client/internal/writelog/overtake.go`).
 The kernel keeps no live name, so every such call looks its name up, and the latest lookup by anybody cannot be earlier than that one. This needs no guess about the caller.
 A mount with mapped files keeps the old order, since earlier stores to a mapping may not be in the log yet.
+Where calls are counted, a change now takes its place [even earlier](the-tail-of-a-save.md).
 
 Rewrites and patches now [take turns](taking-turns.md) too. A truncating open had entered the log without a turn, and a patch ended the turn of another frame.
 Either could fall between that frame's writes, which forces a commit across shards. A truncating open now gets its lease first and then the turn. A patch waits if its handle has confirmed all its earlier writes.

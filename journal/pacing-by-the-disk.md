@@ -26,7 +26,7 @@ In the model of `TestAStreamIsPacedOnlyWhileTheDiskIsBehind`, a disk that keeps 
 | An administrator's stream with no saver | 433, 807, 826 |
 
 The target of 1,125 MB/s is missed, and an unpaced stream through the mount does not reach it either. In the first run the machine touched that memory for the first time, which probably made its writes count as slow.
-Before, a stream of 400 MiB got 290 MB/s, mostly from the allowance for a frame. Small calls are paced as before, so [mounts that share an address](bug-paced-calls-starve.md) still wait.
+Before, a stream of 400 MiB got 290 MB/s, mostly from the allowance for a frame. Small calls are paced as before, so [mounts that share an address](fixed/bug-paced-calls-starve.md) still wait.
 
 ## What limits the stream now
 

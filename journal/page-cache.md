@@ -4,7 +4,7 @@
 
 The kernel keeps a size and pages for mappings, `sendfile` and cached handles, and pads the last page with zeros. It gives those out as the file's bytes
 if its size is too great, if the size rises over the page, or if a thread that has taken a smaller size clears the page late. That made
-[three](bug-check-read-beside-overwrite-gives-zeros.md) [related](bug-mount-write-uncovers-false-zeros.md) [bugs](bug-check-read-beside-truncate-gives-zeros.md).
+[three](limits/bug-check-read-beside-overwrite-gives-zeros.md) [related](fixed/bug-mount-write-uncovers-false-zeros.md) [bugs](limits/bug-check-read-beside-truncate-gives-zeros.md).
 
 Their fixes had grown to 974 lines in six files. Any caller's `stat` could change the kernel's size, so the mount kept a model of which threads had acted on
 their answers. A thread that made no further request was taken to have run after 250 ms.
@@ -62,12 +62,12 @@ Crowds of 2 to 24 readers on Linux 7.3, on four or six cores of an overloaded ma
 | This mount's saves of 1.2 MB, through cached handles (16 s) | 12 of 24,422 | 0 of 23,106 |
 | This mount's truncations, `sendfile` | 0 of 3,024 | 0 of 3,100 |
 
-None had an error. In the row of this mount's saves, the writer's handle [has become cached too](bug-mount-read-into-mapping-lost.md), which may be all of that gain.
+None had an error. In the row of this mount's saves, the writer's handle [has become cached too](limits/bug-mount-read-into-mapping-lost.md), which may be all of that gain.
 Otherwise the old guess seldom failed, and these runs show only that nothing was lost with it. The tests against a toy kernel hold threads up for an hour, which it could not survive.
 One wrong answer went too: after a cached write and another mount's truncation, `lseek(SEEK_END)` gave the old end ("a seek after a cached write" in `TestAnOpenFileFollowsAnotherMountsTruncation`).
 
 **The price.** If this mount appends without pause to a small file that another keeps truncating, or that is opened here with `O_TRUNC` again and again, while a third program reads its last page, the append and the read wait for each other.
-That takes 2 s each time, and the read then fails: 4 readings and 11 appends in 6 s, with one ESTALE, against 205 and 197 before. Such readings [used to have zeros](bug-mount-write-uncovers-false-zeros.md) now and then.
+That takes 2 s each time, and the read then fails: 4 readings and 11 appends in 6 s, with one ESTALE, against 205 and 197 before. Such readings [used to have zeros](fixed/bug-mount-write-uncovers-false-zeros.md) now and then.
 A mount that [cannot reach itself](private-copy.md) gives ESTALE for the last page of a file that has shrunk, until a `stat` or an open. From then on it [gives the page on trust](reading-the-new-mount.md).
 
 **A wrong guess** was that this would take far less code. The package is about as long as what it replaces.

@@ -92,7 +92,7 @@ set of machines, which saved faster when idle, and its tasks took 28 and 13 s.
 were not ready at the start of the idle phase. No answer was wrong.
 
 The tasks' times are those of the client machines, which were 90% busy with FUSE requests. The saves suffer most in the first ten seconds, when every client asks
-one leader about the same few directories. Such readers [now wait in line](bug-launch-stalls-saves.md), which has been measured only on one machine. Later the metas mostly renew leases, 25,000 times a second in all.
+one leader about the same few directories. Such readers [now wait in line](fixed/bug-launch-stalls-saves.md), which has been measured only on one machine. Later the metas mostly renew leases, 25,000 times a second in all.
 The servers' CPU is the highest average over 4 s. Their host read 60% for the busiest meta early in the launch. At the peak it named only client machines, at 100%.
 
 ## On 553 small machines

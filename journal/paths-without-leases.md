@@ -2,7 +2,7 @@
 
 [Leases without a term](one-round-trip.md) have since replaced these.
 
-Two fixes ([a directory's mode](bug-old-mode-of-a-directory.md), [a paused machine](bug-paused-vm-reads-old-bytes.md)) made every request for attributes ask a shard.
+Two fixes ([a directory's mode](fixed/bug-old-mode-of-a-directory.md), [a paused machine](fixed/bug-paused-vm-reads-old-bytes.md)) made every request for attributes ask a shard.
 `TestPromisesHoldWithoutReadLeases` then ran out of its 120 s for the final reading, twice, and once more was stopped after 132 s. Its limits and load were kept.
 Nine tenths of that reading are paths into snapshots. Each change below is exact after any pause.
 

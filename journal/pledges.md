@@ -2,13 +2,13 @@
 
 **Pledges were built, and taken out again.** The code is in `bc951cf5`. They let a crew of three survive a death and then a restart, but could [undo a forced recovery](#why-no-design-is-safe).
 
-**The problem.** A member that starts cannot tell its disk from an old copy, so it polls both others of its three. With one of them dead, [a mere restart stopped the crew](bug-raft-one-dead-one-restarted-waits.md).
+**The problem.** A member that starts cannot tell its disk from an old copy, so it polls both others of its three. With one of them dead, [a mere restart stopped the crew](limits/bug-raft-one-dead-one-restarted-waits.md).
 Call the dead one A, the restarted one B, and the third C. C cannot tell "A is dead" from "A and B committed while I was cut off, and B has forgotten that".
 So B must promise beforehand not to work with A, and somebody must know if it takes that back.
 
 | Option | Why not |
 |---|---|
-| B leaves word with C as it stops | Tried and undone. It did nothing for a crash, and [could undo a forced recovery](bug-raft-backup-meets-abandoned-meta.md). |
+| B leaves word with C as it stops | Tried and undone. It did nothing for a crash, and [could undo a forced recovery](fixed/bug-raft-backup-meets-abandoned-meta.md). |
 | B and C vote A out, on their disks or by an ordinary change of membership | If C then dies and A returns, two sound members wait for good, where today they serve. An old disk says that A is out when it is back. A forced recovery breaks it as above. |
 | The same, and first hear the points and eras of most stores | The stores' points lag by a second, so a loss only becomes unlikely. |
 | A majority of all stores arbitrates | A cluster of three machines that has lost two has no majority, so it would stop where it serves today. |

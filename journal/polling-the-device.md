@@ -6,7 +6,7 @@ Most of the rest was sleeping and waking. Each request woke the reader, its answ
 **Roofline** The caller must be woken once for each request. On the virtual machine used here that takes about 35 µs.
 
 **Decision** After an answer the reader polls for 100 µs, and yields its core between reads (`internal/mount/device/reader.go`). Each miss in a row doubles the number of requests for which it does not poll, up to 127. An idle mount does not poll at all.
-A request that waits no longer wakes another worker. It only arranges that the next request will, if one comes (`turn.go`).
+A request that waits no longer wakes another worker. It only arranges that the next request will, if one comes. While several threads ask, [a second worker now polls](several-readers.md).
 
 A file system that answers ENOENT at once, in series of 100 lookups, on six cores of a noisy virtual machine. Three runs each, in turn:
 

@@ -4,8 +4,8 @@
 So the mount makes system calls on its own files. It found them by the path of its mount point, in four ways, each with a bug of its own:
 
 - The path led elsewhere once the mount was covered, moved or detached.
-- The first step [waited for the top's lock](bug-mount-change-waits-for-the-top-that-it-has-locked.md), whose holder could be waiting for the mount.
-- Each open for writing took a reference, [to keep the connection](bug-mount-unmount-leaves-closed-file-unfinished.md): four system calls and a change of thread for root, and a shell for a user.
+- The first step [waited for the top's lock](fixed/bug-mount-change-waits-for-the-top-that-it-has-locked.md), whose holder could be waiting for the mount.
+- Each open for writing took a reference, [to keep the connection](limits/bug-mount-unmount-leaves-closed-file-unfinished.md): four system calls and a change of thread for root, and a shell for a user.
 - Small container images have no `/bin/sh`.
 
 **Decision** At its start the mount makes a copy of itself that is in no directory (`internal/mount/device/private.go`), and opens its directory of secret names there (`internal/mount/self.go`).

@@ -22,7 +22,7 @@ a new leader, or one whose table is full, makes clients fetch their metadata aga
 
 **The leader holds a change; it does not answer "later".** "Later" would let a close overtake a create that waits for a paused reader. But it
 is an outcome that must go through the log, and the client must take the step out of its own log again. Holding costs that close at most
-0.5 s, and only if a reader of that very directory has just stopped. We took the simpler side, and [later had to take the other](bug-reads-paused-reader-delays-snapshot.md).
+0.5 s, and only if a reader of that very directory has just stopped. We took the simpler side, and [later had to take the other](fixed/bug-reads-paused-reader-delays-snapshot.md).
 
 **The machine checks the recalls.** The leader decides what to recall before it proposes, from a state that may have moved on by the time
 that the command is applied. An unlink, for one, changes an inode that the request does not name. Instead of locking all that a command might
@@ -41,7 +41,7 @@ proposes deletions, so it can wait before them. It recalls nothing and only lets
 
 **The third miss fetches a page.** A save looks up two names, and must not pay for a listing of the shot.
 
-**A leader trusted its majority for 0.1 s**, until [that gave wrong answers](bug-reads-paused-vm-meta.md). A read that no lease answers used to cost two round trips: one to the leader, and one from there to
+**A leader trusted its majority for 0.1 s**, until [that gave wrong answers](fixed/bug-reads-paused-vm-meta.md). A read that no lease answers used to cost two round trips: one to the leader, and one from there to
 a follower, to make sure that it still leads. Each lookup of a save in a busy shot is such a read. Now any barrier or commit of the last 0.1 s
 stands in for the second trip, and a successor waits 0.125 s before it serves. That wait is the price, at every change of leader. Both sides
 were built: `9c564e6` always asks, and `f52451c` trusts.

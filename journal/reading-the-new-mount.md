@@ -13,13 +13,13 @@ rsync and git ran to their end on root's. Not tried: a user's mount, since only 
 | On such a mount, `lseek` gave the old end after another mount's truncation and a write. | It now gives ESTALE once (`TestAMountThatCannotReachItselfSeeksToNoOldEnd`). |
 | One run of the mix on such a mount stood still once for 3 s. | Not explained. It did not show again. |
 | A release that ended in the background read its handle from a buffer that was in use again. | Fixed. It was found by reading, and has no test. |
-| [An append and a copy wait for each other.](bug-append-and-copy-wait-for-each-other.md) | Open. |
+| [An append and a copy wait for each other.](limits/bug-append-and-copy-wait-for-each-other.md) | Open. |
 
 | Doubt | Weaker than in 5a6ff27? |
 |---|---|
 | That wait, and its ESTALE | Yes: no such error was documented. It replaces rare zeros. |
 | ESTALE for a `pwrite` at the old end, if the caller cannot be traced | Yes, S46. It replaces a silent overwrite by `RWF_APPEND`. |
-| A change waits for a mapped file's unreachable writer | Yes: Y2, B6 and S19 are [broken](bug-change-waits-for-a-mapped-files-writer.md), and P2 holds in return. |
+| A change waits for a mapped file's unreachable writer | Yes: Y2, B6 and S19 are [broken](fixed/bug-change-waits-for-a-mapped-files-writer.md), and P2 holds in return. |
 | SIGBUS for a new mapping while too many files are open | Yes: its write-back used to wait. |
 | A stalled overwrite in a container holds up saves for 3 s | In time only. It was cut after 1 s of silence. |
 | A rollback misses a mapping that began without a session | No: it missed all. The new sentence in semantics.md now leaves this out. |
@@ -40,5 +40,5 @@ for a second by the clocks. The refusal now ends the record's time, and `unchang
 
 **Left, and only read:**
 
-- `MayWaitForStore` takes `Store.Changed` for the moment at which a store went down. A later change of that record, such as a maintenance, hides a member's earlier restart. A client that waits for the store may then be fenced. [Fixed since](bug-placement-restart-is-missed.md).
+- `MayWaitForStore` takes `Store.Changed` for the moment at which a store went down. A later change of that record, such as a maintenance, hides a member's earlier restart. A client that waits for the store may then be fenced. [Fixed since](fixed/bug-placement-restart-is-missed.md).
 - `withinMaxAge` cannot tell a path from an `O_PATH` descriptor. Through that, a file that is gone shows its old attributes for a second by the clocks.

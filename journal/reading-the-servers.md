@@ -4,7 +4,7 @@ A reader who wrote none of it went through old disks, the comparison of replicas
 
 ## Found
 
-- [A comparison that met rot](bug-raft-comparison-meets-rot.md) and [a force at the surviving meta](bug-raft-forced-survivor-leaves-stand-ins-waiting.md). Both are fixed.
+- [A comparison that met rot](fixed/bug-raft-comparison-meets-rot.md) and [a force at the surviving meta](fixed/bug-raft-forced-survivor-leaves-stand-ins-waiting.md). Both are fixed.
 - With TLS and one meta down, a mount starts from three aliases, or from two with `--cluster`. From two alone it waits, and says why. That stays, since a cluster that is
   founded anew may have the same authority. The changelog gives the step.
 

@@ -30,22 +30,22 @@ Each bug was first shown in the code of 34e1abb, except the last two, which are 
 
 | Bug | What was taken |
 |---|---|
-| [The start of a rollback](bug-snap-stall-rollback-start.md) and [deep trimming](bug-snap-stall-trim-deep-tree.md) stopped a shard | The design of both, with one count of work for all commands. |
-| [Many links](bug-snap-stall-many-links.md) stopped a shard | The test. Moved directories defeat its cure, so the search is new. |
-| [A rollback of a name froze a tree](bug-rollback-of-a-name-freezes-a-tree.md) | The fix. At 34e1abb the freeze ended, but cost writers their leases. |
-| [A full cluster cut a write in two](bug-full-cluster-cuts-a-write.md) | Fix and test. |
-| [A former owner could chmod](bug-former-owner-can-chmod.md) | Fix and test. A race remains. |
-| [A count of blocks stayed too high](bug-blocks-stay-high-under-a-lease.md) | Fix and test. |
-| [A paused reader delayed a snapshot](bug-reads-paused-reader-delays-snapshot.md) | The postponing of changes, and its test. |
-| [Overloaded stores never recovered](bug-overloaded-stores-never-recover.md) | The client's part, and its test. |
-| [The scrub started over at each restart](bug-leads-scrub-starts-over-at-each-restart.md) | The saved place, and its test. |
-| [The load cut sequences to 32 bits](bug-load-cuts-sequences.md) | The fix. |
-| [A launch stalled saves](bug-launch-stalls-saves.md) | The lines for readers, and their test. |
-| [Removing a tree was slow](bug-slow-removal-of-a-tree.md) | The lanes, with a guard that they lacked. |
-| [`fsck` filled a meta](bug-fsck-fills-a-meta.md) | The sums of hashes. |
+| [The start of a rollback](fixed/bug-snap-stall-rollback-start.md) and [deep trimming](fixed/bug-snap-stall-trim-deep-tree.md) stopped a shard | The design of both, with one count of work for all commands. |
+| [Many links](fixed/bug-snap-stall-many-links.md) stopped a shard | The test. Moved directories defeat its cure, so the search is new. |
+| [A rollback of a name froze a tree](fixed/bug-rollback-of-a-name-freezes-a-tree.md) | The fix. At 34e1abb the freeze ended, but cost writers their leases. |
+| [A full cluster cut a write in two](fixed/bug-full-cluster-cuts-a-write.md) | Fix and test. |
+| [A former owner could chmod](limits/bug-former-owner-can-chmod.md) | Fix and test. A race remains. |
+| [A count of blocks stayed too high](fixed/bug-blocks-stay-high-under-a-lease.md) | Fix and test. |
+| [A paused reader delayed a snapshot](fixed/bug-reads-paused-reader-delays-snapshot.md) | The postponing of changes, and its test. |
+| [Overloaded stores never recovered](fixed/bug-overloaded-stores-never-recover.md) | The client's part, and its test. |
+| [The scrub started over at each restart](fixed/bug-leads-scrub-starts-over-at-each-restart.md) | The saved place, and its test. |
+| [The load cut sequences to 32 bits](fixed/bug-load-cuts-sequences.md) | The fix. |
+| [A launch stalled saves](fixed/bug-launch-stalls-saves.md) | The lines for readers, and their test. |
+| [Removing a tree was slow](fixed/bug-slow-removal-of-a-tree.md) | The lanes, with a guard that they lacked. |
+| [`fsck` filled a meta](fixed/bug-fsck-fills-a-meta.md) | The sums of hashes. |
 | The test of rot raced with the first scrub | [The change](test-changes.md#the-test-of-rot-raced-with-the-first-scrub). |
 
-Three more have files of their own: the rebuilt index that lacked patched versions, [the final reading](bug-slow-final-reading.md) of `torture` and [the failure in CI](bug-too-few-rollbacks.md).
+Three more have files of their own: the rebuilt index that lacked patched versions, [the final reading](fixed/bug-slow-final-reading.md) of `torture` and [the failure in CI](fixed/bug-too-few-rollbacks.md).
 
 ## What was left
 
@@ -55,4 +55,4 @@ Three more have files of their own: the rebuilt index that lacked patched versio
 | A replay of the archived log could fall behind for ever | 34e1abb has no archived log. |
 | Short terms for late holders of read leases, in place of a ban | The ban keeps what the documents promise, so this is speed. |
 | Fewer proxies for small reads, and slower routine reviews | They are tuning for hundreds of stores and thousands of mounts, which we could not measure again. |
-| `fsck` on followers | It is a large change that rests on the stored usage of quotas. It does not cure [the followers that `fsck` skips](bug-leads-fsck-skips-the-followers.md): that reproducer fails there too. |
+| `fsck` on followers | It is a large change that rests on the stored usage of quotas. It does not cure [the followers that `fsck` skips](fixed/bug-leads-fsck-skips-the-followers.md): that reproducer fails there too. |

@@ -15,6 +15,10 @@ have to read the range or keep the digests current on every commit.
 The routine review of everything had its rest set by measured time, which came to 17 minutes for a large store. The rest now grows
 with the square of the number of names: half an hour for a million, and a day for ten million.
 
+That bounded each store, and not their sum. A store asks for a page for each of its groups and each shard, however empty they are. With 1,000 stores, an empty cluster made 6,900 such calls a second,
+each with a round to the followers, which was more than all the saves made. So beyond 20 stores the rest also grows with their number, and is jittered as widely, which bounds the sum at 200 pages a second.
+Such a store then reviews every one to two hours. Repair does not wait for that, since each change of the map starts its own review.
+
 ## One group took all the room
 
 **The problem.** A group with no live source filled all 65,536 places, and nothing else was repaired.

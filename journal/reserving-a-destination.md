@@ -2,7 +2,7 @@
 
 ## The problem
 
-A transfer took all changes after its marker for its own. So it [overwrote what others had saved](bug-mirror-overwrites-writes-at-its-destination.md), or put that into the copy.
+A transfer took all changes after its marker for its own. So it [overwrote what others had saved](fixed/bug-mirror-overwrites-writes-at-its-destination.md), or put that into the copy.
 
 ## The options
 
@@ -28,7 +28,7 @@ It is no barrier against a hostile machine, which can name the marker too. Crede
 - **The first marker says "unchecked".** A crash between it and the comparison would otherwise pass others' changes off as the mirror's. A second follows the comparison.
 - **The mirror also looks before it reserves.** One that is forgotten after a failover would otherwise stop the farm for a moment every five seconds.
 - **A rollback of the whole destination deletes the marker,** so the runbook for failing over is unchanged. One of a part is refused.
-- **The mount knows the receiver by its process.** A descriptor would not do, since `chmod` and `rename` reach the mount without one. A mount that cannot see its callers gives the receiver [nodes of its own](bug-fix-mirror-refused-in-a-container.md): going by the user would let all of root's programs pass.
+- **The mount knows the receiver by its process.** A descriptor would not do, since `chmod` and `rename` reach the mount without one. A mount that cannot see its callers gives the receiver [nodes of its own](fixed/bug-fix-mirror-refused-in-a-container.md): going by the user would let all of root's programs pass.
 
 `sync` replaces what differs, as it always did, but first takes `before-sync-TIME`, and deletes that again if it has harmed nothing. It ends its reservation whenever it exits, since nobody may run it again.
 

@@ -14,7 +14,7 @@ but nothing could raise it in a running cluster, and nobody knew what the nodes 
 - The roster's command does not raise the level itself. A forced timeline adopts a roster before it halts, and must make no event then. So the leader
   brings the two numbers together at each tick. That also ends a `finish` whose leader has died.
 - Revocations already survive a forced recovery and a restore through the stores' notes, so the levels took the same way.
-- `finish` [waits for fresh reports](bug-finish-misses-a-server-that-went-back.md), since a server may have gone back after its last.
+- `finish` [waits for fresh reports](fixed/bug-finish-misses-a-server-that-went-back.md), since a server may have gone back after its last.
 - A session stores its program, so a new leader need not wait to hear from 10,000 mounts. One that opens just as the floor rises is fenced.
 - The floor rises only with `--mounts`. That no old mount is connected at night says nothing about the images of rented nodes.
 - An old `fsck` or `backup create` is refused after `finish`, since the wire drops the fields that it does not know.

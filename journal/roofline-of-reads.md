@@ -55,7 +55,7 @@ Ours asks twice for each step of a path, and [we know no exact way below that](o
 | Leases straight after a long run of changes: the walk; the reads | 157, 150; 477, 408 | 130, 135; 355, 288 | It gains for one second after a copy, and an `ls -l` in a shot would make its saves wait for recalls. |
 | Fewer yields while polling: a warm task | 680, 771, 767 | 769, 823, 829 | Slower |
 | Polling 2 ms for a renewal: a warm task on a VM | 1,304, 1,388, 1,475 | 1,263, 1,629, 1,106 | Within the noise |
-| No second round trip for a file that was opened before, likewise | the same | 1,233, 1,196, 1,400 | Only a bound, of about a tenth: it brings back [a wrong answer](bug-two-calls-are-taken-for-one.md). |
+| No second round trip for a file that was opened before, likewise | the same | 1,233, 1,196, 1,400 | Only a bound, of about a tenth: it brings back [a wrong answer](fixed/bug-two-calls-are-taken-for-one.md). |
 | No look at procfs for a directory's step, likewise | the same | 1,253, 1,438, 1,200 | Likewise |
 | `--kernel-cache` keeps a file's attributes from its lookup: warm tasks | 169, 137, 136, 150 | 167, 164, 123, 130 | Within the noise, and a recall could miss an inode that is just being made. |
 | No OPEN, FLUSH or RELEASE, as on a second connection for snapshots: warm pinned tasks | about 37 | 21, 38, on shared cores | Inconclusive. It could spare 260 waits, or 9 ms, and needs a second mount that every task's namespace can reach. |

@@ -7,7 +7,7 @@ Another independent tester (a model) made these runs at 58d2ed34, beginning with
 - **An earlier tester's rig** (runs r, seeds 9201 to 9209), with its own judge, made the network and power cuts: 550,293 calls, under 311 faults and operators' commands.
 
 A third tester took the promises of security, as a user with restricted credentials and with no hostile client. T2, T7, T10, T13, T14, T18 and T19 held, and T1, T9, T11, T12, T16 and T20 in part.
-T6 broke by [a purge](bug-restricted-refused-purge-deletes-the-snapshots.md), and T15 for holds. Under 30 faults, all its 1,727 files were right, and each of 2,508 commands had one line in the audit.
+T6 broke by [a purge](fixed/bug-restricted-refused-purge-deletes-the-snapshots.md), and T15 for holds. Under 30 faults, all its 1,727 files were right, and each of 2,508 commands had one line in the audit.
 
 ## Runs
 

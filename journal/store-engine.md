@@ -41,7 +41,7 @@ The segments already say what was written, so pebble runs without its write-ahea
 is a checkpoint. Drops are not logged at all. A crash can bring back a released version, but a store
 has everything that it holds judged at each start anyway, since its disk may be an old copy.
 
-A damaged index is [rebuilt from the segments](bug-store-index-rebuild-discards-sound-bytes.md). Compaction copies a
+A damaged index is [rebuilt from the segments](fixed/bug-store-index-rebuild-discards-sound-bytes.md). Compaction copies a
 version's description along with the bytes that it brought, and every version brings at least one.
 
 ## What is counted

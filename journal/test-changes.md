@@ -240,7 +240,7 @@ longest time for its writers, and the independent check caught it. A second read
 
 ## A listing keeps all of a snapshot's sequence
 
-The load [cut sequences to 32 bits](bug-load-cuts-sequences.md), so the judge could take the newest snapshots for the oldest. It now records 64, and the rule is unchanged.
+The load [cut sequences to 32 bits](fixed/bug-load-cuts-sequences.md), so the judge could take the newest snapshots for the oldest. It now records 64, and the rule is unchanged.
 One story uses 2^32 in place of 1. A second reader of [the refused work](refused-work.md) found the same change as strict.
 
 ## The test of rot raced with the first scrub
@@ -261,7 +261,7 @@ since no fast machine can hide a missing budget. They do not measure the leader'
 `TestScrubReachesEverythingDespiteRestarts` had been deleted, and is back with its workload unchanged. A failed set-up now fails it.
 The same reader found the test of rot as strict, since the second flip must be reported exactly, and `users.sh` only gained a case.
 
-`TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` took the undo snapshot's name after the freeze, which is [no longer possible](bug-snap-stall-rollback-start.md). It now moves the target to reach
+`TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` took the undo snapshot's name after the freeze, which is [no longer possible](fixed/bug-snap-stall-rollback-start.md). It now moves the target to reach
 the same two errors, with the same checks. Two new tests cover its old order. `r16-snapshot-holds-half` follows the changed line, and still lets snapshots
 through during a switch. A second reader found both as strict. The test has the same two errors and the same four checks, and the patch still removes the delay and nothing else.
 That reader did not run the planted bug.
@@ -270,14 +270,14 @@ That reader did not run the planted bug.
 
 | Change | Why | Why it is as strict |
 |---|---|---|
-| The simulation's renderer judges "a flush counted as the report of a loss" for each handle, and no longer by whether the client is still stuck. | [Another renderer on the same mount](bug-sim-flush-counted-as-report.md) may report the loss at that moment. | A handle that held the client up before its flush must do so afterwards, and the client must be stuck. The old rule missed a flush that freed one handle of two. |
-| `TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles` is now `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo`. | It demanded [a bug](bug-mount-fenced-lock-holder-writes-on.md): a save under a lost lock. | That save must fail. Every other check is kept, and comes after the owner has let go. |
-| `TestFencedWriters`: "a writer that exits frees the mount" is now "a writer that has had an error may exit". | It demanded [a bug](bug-mount-done-marker-without-frame.md). | The old case must now need a reset, in `TestAnErrorThatNoProgramReceivesReportsNoLoss`. |
+| The simulation's renderer judges "a flush counted as the report of a loss" for each handle, and no longer by whether the client is still stuck. | [Another renderer on the same mount](fixed/bug-sim-flush-counted-as-report.md) may report the loss at that moment. | A handle that held the client up before its flush must do so afterwards, and the client must be stuck. The old rule missed a flush that freed one handle of two. |
+| `TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles` is now `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo`. | It demanded [a bug](fixed/bug-mount-fenced-lock-holder-writes-on.md): a save under a lost lock. | That save must fail. Every other check is kept, and comes after the owner has let go. |
+| `TestFencedWriters`: "a writer that exits frees the mount" is now "a writer that has had an error may exit". | It demanded [a bug](fixed/bug-mount-done-marker-without-frame.md). | The old case must now need a reset, in `TestAnErrorThatNoProgramReceivesReportsNoLoss`. |
 | `TestP5AFencedMappingIsNotWrittenBackThroughANewHandle` expects EIO from a write and an fsync before its write succeeds. | The refused write-back is a loss that no program has heard of. | Two checks were added, and none removed. |
-| `TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded` lost its last two words, and expects a fenced writer's file to stay unfinished. | It demanded [a bug](bug-tools-fenced-half-frame-counts-as-finished.md). | It checks the same moment, for the opposite answer. |
-| `TestOrphansStayUntilTheHolderHasReported` expects orphans to stay until the session ends, and no longer to go after a time. | It demanded [a bug](bug-leads-open-removed-file-lost-without-a-fence.md). | `TestASessionThatNeverSaysWhatItHasOpenIsFenced` checks that they still go. |
-| `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
-| `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
+| `TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded` lost its last two words, and expects a fenced writer's file to stay unfinished. | It demanded [a bug](fixed/bug-tools-fenced-half-frame-counts-as-finished.md). | It checks the same moment, for the opposite answer. |
+| `TestOrphansStayUntilTheHolderHasReported` expects orphans to stay until the session ends, and no longer to go after a time. | It demanded [a bug](fixed/bug-leads-open-removed-file-lost-without-a-fence.md). | `TestASessionThatNeverSaysWhatItHasOpenIsFenced` checks that they still go. |
+| `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](fixed/bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
+| `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](fixed/bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
 | The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
 
 A second reader checked each of these, and found them as strict, with these remarks:
@@ -321,8 +321,8 @@ A second reader found it stricter. It takes its snapshot of the top directory, s
 
 | Change | Why | Why it is as strict |
 |---|---|---|
-| `TestResumedCloneIsFinishedOrLeavesNothing` is no longer expected to fail, and runs with the heavy tests. | [Its bug](bug-leads-refused-clone-leaves-its-copies.md) is fixed. | It is stricter: the clone must succeed, and a failed set-up fails the test. |
-| `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
+| `TestResumedCloneIsFinishedOrLeavesNothing` is no longer expected to fail, and runs with the heavy tests. | [Its bug](fixed/bug-leads-refused-clone-leaves-its-copies.md) is fixed. | It is stricter: the clone must succeed, and a failed set-up fails the test. |
+| `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](fixed/bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
 | The load's `Hold` and `Release` pass a snapshot in place of a name. | The signatures changed. | They give no sequence, and so go by name as before. |
 
 A second reader found all three as strict. The clone's test keeps its load, its fault and its limit, and demands more. The roles gain the one method, which answers only about a top inside the caller's subtrees.
@@ -350,7 +350,7 @@ A run of the engine's tests that logged each `idle` of a wary engine showed no o
 
 ## The load rehearses rollbacks
 
-The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
+The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](fixed/bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
 It starts after the old jobs, which keep their random numbers and their steps. Its rollbacks are watched and judged by the same rules. No seed, length, limit or demand has changed.
 One thing is different: the three rollbacks may now be of small stages, so the test no longer fails merely because the large ones were slow to set up.
 
@@ -361,17 +361,17 @@ CI runs both, so it passes nothing that lacks the three full rollbacks. Every ro
 That exception has since been removed, so the test is as strict as at 34e1abb, with and without the detector. It now runs alone in CI. One run under the detector, on 32 busy cores, rolled back 30 full stages.
 A second reader compared the file with that of 34e1abb: it differs only by the added demand for three full stages, which holds with and without the detector. It is as strict.
 
-The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
+The record also keeps [all 64 bits of a snapshot's sequence](fixed/bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
 ## Two mistakes in the simulation's model
 
 | Change | Why | Why it is as strict |
 |---|---|---|
-| `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
-| After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
+| `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](fixed/bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
+| After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](fixed/bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
 
 A second reader found both as strict. The first changes the answer only where one file has both paths, and then demands a line for the link that really went. The second replaces a guess, and excuses nothing.
-`checkDiff` has always had [a blind spot](bug-diff-lacks-a-removal.md), which a new test covers.
+`checkDiff` has always had [a blind spot](fixed/bug-diff-lacks-a-removal.md), which a new test covers.
 
 ## Leases by the operator's word, and no trust in a majority
 
@@ -422,7 +422,7 @@ A second reader read both scripts: the package is left out of the ordinary and t
 
 ## The output of a script
 
-The scripts of `TestMounts` [no longer write to a pipe of the test's process](bug-script-fails-on-a-late-pipe.md). Their contents, exit codes and time limit are unchanged.
+The scripts of `TestMounts` [no longer write to a pipe of the test's process](fixed/bug-script-fails-on-a-late-pipe.md). Their contents, exit codes and time limit are unchanged.
 A process that a script leaves behind with its output open now has the rest of the three minutes to end, and not one second. No script uses that as a check.
 A second reader found the checks of the file system as strict, and saw in a shell that a failing script still fails and that one out of time is killed. They think a stall of the test's own process the likelier cause,
 since another test pauses a meta while it has a file mapped.
@@ -434,19 +434,19 @@ did the same to a copy on a local file system. The test now calls again until th
 A second reader found it as strict.
 
 That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
-spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
+spoil the timing of `TestPausedWriters`, and may have made [the late pipe](fixed/bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
 
 ## Writes that never find room
 
-`TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
+`TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](fixed/bug-mount-full-cluster-loses-accepted-writes.md).
 It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
 `TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.
 A second reader found these as strict: the unlink still fails with EIO, only the cause of the loss differs, and both new methods check the session's pass. The old test's demand that the wait ends by itself is now
-[a marked test](bug-deleting-waits-behind-writes-without-room.md).
+[a marked test](limits/bug-deleting-waits-behind-writes-without-room.md).
 
 ## The rules for a short page
 
-`TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
+`TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](limits/bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
 The old one allowed a short answer without a measurement in four cases, and the new one allows it in none. The tests of a shrunk file's last page now end with a `sendfile`, and no longer need root.
 
 `TestAnAsynchronousReadSeesAFileGrowInAContainer` has lost its mark, and waits up to 30 s as its sibling does. Its demand of 2 s has moved to a marked test with many files.
@@ -464,18 +464,18 @@ The test of short pages leaves out a mount that cannot measure, which still goes
 | `TestAPacedClientsCallsAreAnsweredInTurn` loses its mark, and `FuzzConnection` builds its waiting call with the new type. | | Neither demands anything else. |
 
 A second reader found the throttle, the test of call numbers and the two small changes as strict. The other replacements are not: the simulated link has its own idea of a move, so they measure nothing of
-`transport/place.go` over TCP, and a real link [showed a fault](bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/lab/e2e/reproducers/testdata/fixed`.
+`transport/place.go` over TCP, and a real link [showed a fault](fixed/bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/lab/e2e/reproducers/testdata/fixed`.
 They judge time, and are run by hand: CI does not run them. All three pass.
 
 That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower, and a third reader agrees.
 
 ## Whole and ordered writes
 
-The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) makes its marker by a truncation, since its first case is fixed and is now an ordinary test.
+The reproducer of [mapped stores](fixed/bug-mount-mapped-store-missing-before-done.md) makes its marker by a truncation, since its first case is fixed and is now an ordinary test.
 `TestASplitWritePutsOffTheCutUntilItEnds` logs its piece with `WritePiece`, which replaces two calls. Its checks are unchanged.
 A second reader found both as strict: the reproducer's first case is the first step of "mapped stores precede later changes".
 
-That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
+That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](limits/bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
 "each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged.
 A further reader found the shared helper as strict, and the marked test stricter about wholeness. The old case also checked that all of a call that has returned is in another mount's snapshot, which nothing did any more.
 "each piece under RWF_DSYNC is confirmed" now checks that too.
@@ -483,7 +483,7 @@ A further reader found the shared helper as strict, and the marked test stricter
 ## What a recovery leaves half done is renamed
 
 `TestRecoveryStopsAndNamesARollbackThatCannotBeFinished` and `TestRecoveryNamesARollbackThatOnlySomeCrewsRemember` follow the advice of `status`. That now includes renaming the shot back, if
-[the recovery has set it aside](bug-raft-half-done-rollback-is-served.md). They demand the same as before. `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` allowed any error, and now demands ENOENT, the line in `status` and the
+[the recovery has set it aside](fixed/bug-raft-half-done-rollback-is-served.md). They demand the same as before. `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` allowed any error, and now demands ENOENT, the line in `status` and the
 surviving frame. The control package's stand-in for a mount now returns one full page of snapshots, since the shard does the paging.
 
 A second reader finds these as strict as before: the shot is renamed back only if `status` names the place, and all its frames are still checked. The stand-in still makes the largest answer.
@@ -492,21 +492,21 @@ Another reader finds it stricter: the first rollback still precedes all clones a
 
 ## Killed callers in a container
 
-`TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
-[cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
+`TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](fixed/bug-mount-container-fsync-eintr.md), and a mount
+[cannot tell them apart](fixed/bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
 A second reader compared them: both halves have the old steps and the old limit, and nothing else was dropped. The marked half is rightly racy, since a caller that is killed before its call begins does end.
 
 ## fsck checks the metas, and tests of their faults
 
-The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
+The `fsck` by which the fault tests judge [now also checks every seated meta](fixed/bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
 While `rig.cleanse` waits for a clean `fsck`, it now restarts any node that a corrupt disk has stopped, and not only the store in question, since fsck now needs the metas too. What excuses a stop is unchanged.
 
 The marked tests of a hung meta disk and of a dead spare are ordinary ones under new names. A failed set-up now fails them, and both demand more afterwards. The first has a spare and a third victim, with its limits unchanged.
 The six cases of a restart beside a lost meta are unchanged, in three tests: the two with the meta gone keep their marks.
 
 A second reader found `rig.cleanse` as strict as before: it restarts only nodes with a corrupt disk, which `heal` restarts without an alarm too, and its limit is unchanged. It was run in three storms that corrupted both a meta and a store.
-The fix for a clean restart beside a lost meta [was then undone](bug-raft-one-dead-one-restarted-waits.md), with its own tests. That case has its mark again.
+The fix for a clean restart beside a lost meta [was then undone](limits/bug-raft-one-dead-one-restarted-waits.md), with its own tests. That case has its mark again.
 A second reader found the six cases as strict as at first: the steps and the four minutes are unchanged, the four controls must pass, and both marked ones fail at that limit and not before. `TestRandomFaults` is again as it was
 at 34e1abb. The tests that went had come with the fix, among them one of random faults with clean stops. The three cases of a forced recovery are kept, in `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery`.
 
@@ -519,7 +519,7 @@ A second reader agrees.
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
-[the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
+[the new method `Losses`](fixed/bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
 
 ## The wide load, and five more rounds
 
@@ -537,25 +537,25 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 
 ## A seeded bug follows the read that it breaks
 
-`prepared-names-are-read.patch` has one other line of context, since [reads now wait in line](bug-launch-stalls-saves.md). The bug that it plants, and the test that must catch it, are the same.
+`prepared-names-are-read.patch` has one other line of context, since [reads now wait in line](fixed/bug-launch-stalls-saves.md). The bug that it plants, and the test that must catch it, are the same.
 A second reader compared the two patches, and agrees.
 
 ## Waiting reads are tested in simulated time
 
-The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
+The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](fixed/bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
 `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
 It fails with the old order. A second reader finds it stricter about the cause, and certain where the old one could never fail CI. It does not cover the transport, so the original reproducer was run too.
 
 ## Marked tests of the mount follow what is left of their bugs
 
-`TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` has [lost its mark](bug-mount-callers-hang-without-the-guard.md). It allows 30 s where it had 5, since the hang is for ever, and first calls `fstat`, so that no notification is under way.
-`TestANewOwnerCanChmodThroughAnOldDescriptor` has [lost its mark](bug-former-owner-can-chmod.md) too, and tries for 20 s where it slept for 2. Both fail without their fixes. The marked test is now the same for a directory.
-The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) maps its marker too, since the truncation of any other file is fixed and is now a case of an ordinary test.
+`TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` has [lost its mark](limits/bug-mount-callers-hang-without-the-guard.md). It allows 30 s where it had 5, since the hang is for ever, and first calls `fstat`, so that no notification is under way.
+`TestANewOwnerCanChmodThroughAnOldDescriptor` has [lost its mark](limits/bug-former-owner-can-chmod.md) too, and tries for 20 s where it slept for 2. Both fail without their fixes. The marked test is now the same for a directory.
+The reproducer of [mapped stores](fixed/bug-mount-mapped-store-missing-before-done.md) maps its marker too, since the truncation of any other file is fixed and is now a case of an ordinary test.
 
 A second reader found the first and the last as strict as before. The `fstat` in the first steers round a hang that remains, and that has a marked test only on older kernels.
 The test of the new owner does fail without its fix, but it was not as strict: it allows 20 s, where a descriptor may lag by 1 s, and with many open files the lag is longer than that second.
 So `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` keeps the old 2 s and single try, and is expected to fail.
-`testUnmountRightAfterAClose` now also reads its mapping, so that the mount [pins a directory](bug-mount-change-waits-for-the-top-that-it-has-locked.md).
+`testUnmountRightAfterAClose` now also reads its mapping, so that the mount [pins a directory](fixed/bug-mount-change-waits-for-the-top-that-it-has-locked.md).
 A second reader found that weaker: the pin keeps the connection too, so with the mount's reference to its file system taken out, the test passed 3 times of 3.
 It now runs both ways, and the original way failed all 3 times without that reference. The marked test of a mount that has moved has the original way again.
 
@@ -580,10 +580,10 @@ A second reader finds both at least as strict. Under their marks neither could f
 
 ## Commits start beside one across shards
 
-Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
+Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](fixed/bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
 `TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` has lost its mark, and has the same calls and limits. No fault test or judge has changed.
 
-A second reader found one of the eight too loose. "Crossing writes overtake" let such writes start beside a local commit, which the old cases forbade, and which [lost data](bug-lanes-bring-back-a-lease.md).
+A second reader found one of the eight too loose. "Crossing writes overtake" let such writes start beside a local commit, which the old cases forbade, and which [lost data](fixed/bug-lanes-bring-back-a-lease.md).
 They may now overtake only another commit across shards, and a further case demands that they wait for local ones. The other seven give up only what the fix means to, and keep every rule about writes that may not be overtaken.
 That reader also added `TestLanes` to the simulation. The other simulations have the renderers that they had, on the same mounts.
 
@@ -591,7 +591,7 @@ A third reader checked both. The two changed cases of `TestPick` are stricter th
 
 ## Two seeded bugs follow the read leases' share
 
-`earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+`earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](fixed/bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
 A second reader compared them: each still makes the same one change.
 
 ## A recovery's memory, and a silent store
@@ -629,7 +629,7 @@ No limit, timing, workload or seed has changed. A second reader agrees with all 
 
 | Change | Why | Why it is as strict |
 |---|---|---|
-| A snapshot with the start of an unconfirmed write from the container's mount is reported as `whole writes in a container`. | A report has ten violations for each promise. In seed 950001 [the known bug](bug-mount-write-cut-in-half.md) took all ten, so a torn write on another mount would not have shown. | It is still a violation, and fails the run. Any other mount, a confirmed write, zeros, or old bytes that are gone stay `whole writes` (`TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug`). |
+| A snapshot with the start of an unconfirmed write from the container's mount is reported as `whole writes in a container`. | A report has ten violations for each promise. In seed 950001 [the known bug](limits/bug-mount-write-cut-in-half.md) took all ten, so a torn write on another mount would not have shown. | It is still a violation, and fails the run. Any other mount, a confirmed write, zeros, or old bytes that are gone stay `whole writes` (`TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug`). |
 | A rollback may get ECANCELED during a forced recovery. | That is [documented](../docs/recovery.md), and failed seed 940032. | Not a clone, and at no other time. Such a rollback must now not have happened though its mount was fenced, which the judge did not demand before. Three stories. |
 | In a solo area, a snapshot whose request failed may be missing. | The load reads and deletes it in case it exists, and the judge took ENOENT for a lost snapshot, four times in seed 950022. Outside those areas it has always allowed that. | The request's own error still needs a fault. Once it has succeeded, or a reading has, ENOENT is a violation as before. Two stories. |
 
@@ -645,7 +645,7 @@ A second reader agrees: with no point the stores get none to show, so the rig re
 
 ## A marked test of two histories now passes
 
-`TestAShardVouchesForNoPointOfAnotherHistory` has [lost its mark](bug-raft-old-disks-write-lands-in-other-file.md). Its one pair of histories has become three, of which the first also differs in the command after the reign's.
+`TestAShardVouchesForNoPointOfAnotherHistory` has [lost its mark](fixed/bug-raft-old-disks-write-lands-in-other-file.md). Its one pair of histories has become three, of which the first also differs in the command after the reign's.
 A new marked test has the old pair, and a point that has left the ring. `TestAPointThatTheTimelineNeverToldBeginsARecovery` has its steps moved to `testify`, unchanged.
 
 A second reader finds the first as strict: its histories `1 9` and `1 8` are the old pair after one common command. The last had become weaker, although its steps were the same.
@@ -653,7 +653,7 @@ Its point kept the digest of another index, so it passed with the leader's memor
 
 ## A looser judge was not taken
 
-`TestFaults` seed 52 failed while the deletion of a snapshot could [pass writes that have no room](bug-deleting-waits-behind-writes-without-room.md). A change to the judge that excused this was proposed, and its second reader refused it as less strict.
+`TestFaults` seed 52 failed while the deletion of a snapshot could [pass writes that have no room](limits/bug-deleting-waits-behind-writes-without-room.md). A change to the judge that excused this was proposed, and its second reader refused it as less strict.
 The judge is as it was, and the deletion waits again.
 
 ## The list of sessions comes in pages
@@ -677,7 +677,7 @@ A second reader compared the three with their old forms, and found them as stric
 
 ## Open files no longer take turns to be polled
 
-[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round.
+[The mount asks about all of them](limits/bug-mount-asynchronous-read-ends-early.md) in each round.
 
 | Change | Why it is as strict |
 |---|---|
@@ -697,14 +697,14 @@ Clusters of real processes, the fault tests' too, run their metas with `--found-
 
 ## Announcements replace the turns at a quota
 
-[Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
+[Nobody takes turns at a quota any more](fixed/bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
 `TestAClientThatStallsAfterALargeTruncationUnderAQuotaHoldsUpNobody` holds back the truncation's commit, and allows the rival 1 s. That the rival counts the stalled growth is demanded by `TestAHoleOfAStalledClientCountsAgainstItsQuota`, which has lost its mark.
 Three other tests in `client/quota_test.go` only lost the word "turn" from their names, and `book_test.go` follows the new key of the accounts.
 A second reader found it as strict. The lower limit of 1 s showed only that the turn was heeded, which the test of the stalled hole now demands by its result. The upper limit fell from 5 s to 1 s, and the other tests are otherwise unchanged.
 
 ## The test of rot spoils the names that it reads
 
-`TestMetaThatReadsRotRecoversByItself` overwrote the first half of a meta's table, and read 1,000 names until the meta noticed. With [the digests of commands](bug-raft-old-disks-write-lands-in-other-file.md) in the table,
+`TestMetaThatReadsRotRecoversByItself` overwrote the first half of a meta's table, and read 1,000 names until the meta noticed. With [the digests of commands](fixed/bug-raft-old-disks-write-lands-in-other-file.md) in the table,
 the shard's names begin just after its middle. So the reads met no rot, every answer was right, and the test failed in three runs of three. The meta did notice when it next read the whole table, as it stopped.
 The test now overwrites that half and on to the last of the names, which is about 97% of the table. Its load, limits and demands are as before.
 A second reader found it as strict: it spoils all that it spoiled before, and demands the same. It passed 8 runs of 8 on a crowded machine, and four more that printed where the names lie.
@@ -717,7 +717,7 @@ The reader did not run the old test. A chance failure would need all 1,000 names
 `TestStatusTellsOfStoresThatAReaderCannotCall` is new in `internal/lab/sim`, and is expected to fail.
 A second reader found both as strict: their loads, limits and demands are the same.
 
-`TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which is marked, now also accepts "ask again" from the leader, since [a reset waits for the client](bug-reset-of-a-silent-client-is-dropped.md).
+`TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which is marked, now also accepts "ask again" from the leader, since [a reset waits for the client](fixed/bug-reset-of-a-silent-client-is-dropped.md).
 It still demands that the next heartbeat fetches the reset, and still fails. `TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` lost its mark, and now also demands the number of commands and the copy's objects.
 A second reader found both as strict. "Ask again" is now the right answer at that moment, and any refusal still fails the first test. The second demands 21 commands where it demanded more than one, and fails without the fix.
 
@@ -742,7 +742,7 @@ A second reader agrees, by reading: the wait takes no simulated time, and forces
 
 ## An interrupted rollback is repeated
 
-`TestAnInterruptedRollbackHasNotHappened` in `internal/lab/sim` was expected to fail, and demanded what [no system can give](bug-rollback-with-an-unknown-outcome.md).
+`TestAnInterruptedRollbackHasNotHappened` in `internal/lab/sim` was expected to fail, and demanded what [no system can give](limits/bug-rollback-with-an-unknown-outcome.md).
 `TestAnInterruptedRollbackOrCloneIsSafeToRepeat` replaces it. It has the same lost replies and the same limit of a second, and also lost requests, a crash of the client and a restart of all metas.
 It demands an error that leaves the outcome open, and that a repeat keeps later saves and names the first undo.
 `internal/lab/supervisor` and two tests in `internal/lab/e2e/mounts` pass their progress function, or none, inside the new options, and make the same requests.
@@ -778,7 +778,7 @@ A second reader found it stricter.
 
 ## A lost file's number is tested where it does harm
 
-`TestAShardVouchesForNoOldPointOfAnotherHistory` was marked, and demanded what [no group of bounded size can do](bug-raft-old-disks-write-lands-in-other-file.md). It is gone.
+`TestAShardVouchesForNoOldPointOfAnotherHistory` was marked, and demanded what [no group of bounded size can do](fixed/bug-raft-old-disks-write-lands-in-other-file.md). It is gone.
 `TestTheNumberOfALostFileReachesNoOtherThoughNobodyNoticesTheLoss` in `internal/lab/sim` takes that failure as given, and demands ESTALE and an untouched other file.
 A second reader found that it proves that the number was used again, and tries five uses of the lost file.
 
@@ -803,7 +803,7 @@ A second reader found them as strict, but for the test of the link, which no lon
 - The steps of `TestAReadIntoAMappingStaysBesideAnotherMmap` are now an unmarked case of `TestRacesWithTheKernelsCache`. The marked test maps a descriptor that was opened earlier, which is what is left of its bug.
 - All cases of `TestCachedReadsOfShrinkingFiles` name the one race that is left. Its case "appends" allows ESTALE, and still no zeros.
 - The unit tests of `length.go` and `shortread.go` went with that code. `internal/mount/pagecache` tests the same cases against a toy kernel.
-A second reader found the three pins right for their limits. The directory's case allows 20 s where it allowed 2 s. The case "appends" is weaker, so [its ESTALE](bug-append-and-copy-wait-for-each-other.md) now has a marked test of its own.
+A second reader found the three pins right for their limits. The directory's case allows 20 s where it allowed 2 s. The case "appends" is weaker, so [its ESTALE](limits/bug-append-and-copy-wait-for-each-other.md) now has a marked test of its own.
 `TestStoresCountInAPageThatIsReadAtASecondTry` had no successor at first. `TestMappedWritesCountInAPageThatIsReadAfterAWrite` now makes a real second try, and fails if `readPages` applies its rule only at the first. The rest is as strict.
 
 ## Five marks of mapped and late writes
@@ -830,7 +830,7 @@ A second reader found that it demands the 5 s of Y2.
 
 ## ECANCELED is no longer excused
 
-The judge counts ECANCELED from a rollback as a violation again, also during a forced recovery, since [that is fixed](bug-recovery-cancels-a-rollback.md).
+The judge counts ECANCELED from a rollback as a violation again, also during a forced recovery, since [that is fixed](fixed/bug-recovery-cancels-a-rollback.md).
 One story demands that. It replaces the two that allowed the error. The check that such a rollback had not happened went too, since the error alone now fails the run.
 `TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
@@ -851,7 +851,7 @@ A second reader found the same times and the same order of draws. Of the seeded 
 
 ## One force is enough
 
-`TestALoneMemberIsToldWhatWillWork` demanded that the empty member still waits after the survivor has been forced, which was [the bug](bug-raft-forced-survivor-leaves-stand-ins-waiting.md),
+`TestALoneMemberIsToldWhatWillWork` demanded that the empty member still waits after the survivor has been forced, which was [the bug](fixed/bug-raft-forced-survivor-leaves-stand-ins-waiting.md),
 and so failed after the fix. It has the same faults, still demands that both give the advice, and now demands the whole recovery from one force.
 
 ## Scenarios, verdicts and one command for the whole check
@@ -956,7 +956,7 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 
 ## Deleting behind a write without room is a limit
 
-Two marked tests demanded that a deletion pass such a write, which [B1, B3 and B6 rule out](bug-deleting-waits-behind-writes-without-room.md). `TestDeletingWaitsBehindAWriteWithoutRoomButWorksOnAnotherClient` replaces both, with the same fault.
+Two marked tests demanded that a deletion pass such a write, which [B1, B3 and B6 rule out](limits/bug-deleting-waits-behind-writes-without-room.md). `TestDeletingWaitsBehindAWriteWithoutRoomButWorksOnAnotherClient` replaces both, with the same fault.
 It demands that the deletion waits, that another client can delete meanwhile, and that the write and the deletion succeed once there is room.
 A second reader found that it pins what P2 demands, with the same fault and the same minute.
 
@@ -992,9 +992,10 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 | Change | Why it is as strict |
 |---|---|
 | `realmfs torture` no longer resets the mount in a container, and the count of such resets is gone | A mount that stays stuck now fails the run, by its unexplained EIO. The load, faults, limits and seeds are the same. |
-| `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which was expected to fail, is gone | It is [a limit](bug-stuck-client-is-not-listed.md). A new test resets a client that no server lists. |
+| `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which was expected to fail, is gone | It is [a limit](fixed/bug-stuck-client-is-not-listed.md). A new test resets a client that no server lists. |
 | The cases of `TestAnErrorThatNoProgramReceivesReportsNoLoss` also run on a mount in a container | They are unchanged. |
 | Two planted bugs, `p1-loss-is-silent` and `pin-hides-lost-writes`, follow the new code | Each also removes the new report by a task's failure. |
+
 ## Erasure coding
 
 - `Tidy` expects, for a version with a label, exactly the pieces of its stripe and no copy. It also wants the label true, and no coding backlog. Without coding it checks what it did.
@@ -1003,6 +1004,7 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - Three planted bugs were missed at first, since spare pieces and the trash made up for them. `TestAStripeStaysWholeUntilItsSuccessorIsSealed` now lets no piece be staged, and `TestPiecesWaitForALateSeal` counts the bytes before the seal.
 - The test of roles admits `SetCoding` and `FindStripe` for administrators. The stores of placement's tests also report columns.
 - The second reader checked the entries above, and added `sim/coding_recovery_test.go`. `TestARecoveryThatForgetsStripesLosesNoData` shares its set-up with those, unchanged. The tests with a `coldStore` run in parallel.
+
 ## Rolling upgrades
 
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
@@ -1012,9 +1014,11 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 
 `TestHoles` and `TestHolesUnderFaults` are new: `TestModel` and `TestFaults` with punches, unnamed files and links to open files. They set `trial.punching`.
 Without that, `planAny` draws the same numbers as before, so no other test's seeds change. The model's nodes have a new field, and no judge changed.
+
 ## Stores that clients cannot call
 
 - `TestStatusTellsOfStoresThatAReaderCannotCall` is no longer expected to fail, and also wants health back once the port opens. The test of roles admits `Unreachable` for every client.
+
 ## The crowd
 
 - `TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` was marked, and looked at the shard's lines. The fix is in the transport, so the test moved there. It has the same 4,000 clients, and allows two for each processor where it allowed 256.
@@ -1022,6 +1026,7 @@ Without that, `planAny` draws the same numbers as before, so no other test's see
 - Two tests follow limits that were doubled: `TestACredentialHasABoundedNumberOfSessions` opens 32,768 sessions, and `TestACredentialOnManyMachinesLeavesHalfOfEachPool` has 64 machines.
 - `realmfs bench --scenario hostile` has one more flood, `lookups`, which is also part of `everything`.
 - The planted bugs `pin-asks-one-shard`, `pin-disregards-for-all` and `recalls-pile-up` follow renamed variables, and plant the same bugs.
+
 ## A distant site
 
 - `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
@@ -1047,15 +1052,18 @@ Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one
 
 ## The benchmark and a mount that has gone
 
-ENOENT from a directory that is no longer on its mount's device [counts as a failure](bug-bench-blames-an-unmounted-directory.md), and no longer as a wrong answer. Either fails the run.
+ENOENT from a directory that is no longer on its mount's device [counts as a failure](fixed/bug-bench-blames-an-unmounted-directory.md), and no longer as a wrong answer. Either fails the run.
 `TestAnIdleClientOfALargeFarmOutlastsASilentLeader` and `TestACrowdLeavesBusyMetasTheirTimeForWork` are new.
+
 ## Stored sizes of directories
 
 The planted bugs `quotas-are-not-loaded` and `quotas-miss-moves` were rewritten for [the new counting](directory-sizes.md). They plant the same mistakes, with the same rounds. They apply, and have not been run since.
 A shard's audit now also compares its sums with its inodes, so every test that audits demands more. The test of roles and that of nonsense include `DirSizes`.
+
 ## A mirror
 
 The tests that kill [a mirror](mirror.md) are new. The random changes of `TestRandomChangesArriveWhole` have moved to `artist_test.go`, unaltered, so that both can use them.
+
 ## A second reading, from "No mount is reset" to "A mode for the kernel's cache"
 
 Somebody who wrote none of these changes read them against `git diff d7851276 dc3e3e03`. No planted bug was run.
@@ -1130,15 +1138,16 @@ Somebody who wrote none of these changes read each against its diff.
 The round `upgrade` used to stop each mount and start it again, as a fault that excused errors and lost writes there. It now runs `realmfs remount`, as a fault that
 names no node. That is stricter: nothing is excused, the first try must succeed, the session must stay, and calls may be held for a second at most.
 `upgrade-kills` still restarts mounts with the other release. The rounds `remount` and `remount-faults` are new, and are played only when named, so no seed changes.
+
 ## The mount's last marked tests
 
 `TestGetcwdSeesAnotherMountsMove` and `TestTheOffsetAfterAnAppendIsTheEnd` asked for what the kernel decides alone. "getcwd follows after any use of the directory" and `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pin what is safe.
 `TestAReadIntoAMappingStaysBesideAnotherMmap` was a race. `TestAReadIntoAMappingSurvivesTheDropOfItsPages` forces that moment, for two more causes too.
-`TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has three more kinds of change, with the same limits. `TestAProgramIsReadPastTheKernelsPages` replaces the test that a library keeps its pages, which [is no longer meant](bug-check-read-beside-overwrite-gives-zeros.md).
+`TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has three more kinds of change, with the same limits. `TestAProgramIsReadPastTheKernelsPages` replaces the test that a library keeps its pages, which [is no longer meant](limits/bug-check-read-beside-overwrite-gives-zeros.md).
 
 ## A write that may be an append gets EINTR
 
-Three cases of `TestWritesInAContainer` expected ESTALE for it, and now expect EINTR, since [the product's answer has changed](bug-mount-append-goes-to-wrong-place.md). What they ask of the file's bytes is as it was.
+Three cases of `TestWritesInAContainer` expected ESTALE for it, and now expect EINTR, since [the product's answer has changed](limits/bug-mount-append-goes-to-wrong-place.md). What they ask of the file's bytes is as it was.
 
 ## A remount beside a large write
 
@@ -1154,7 +1163,7 @@ Each was read by an independent tester (a model) that had not written the change
 | `TestRunbookABetterDiskOutlastsASpare`, `killed-writer.sh` | As strict. The case of a seat that was given away now has a test of its own. |
 | `TestNonsense` sends a forwarded write without bytes beside its loop | A new field had shifted seed 3 into that wait, and so into a fence. It keeps its assertions, but that write's order no longer follows from the seed. The read after it was put back into the loop. |
 | `TestASilentStoreDoesNotSpeakForLackOfRoom` | It demanded a false ENOSPC. Its successor keeps the assertions. |
-| `TestWritesThatQueueForRoomAreRefusedAsSoonAsOneAlone` fills the cluster first | It keeps its limits, but **the old test was not clearly wrong**. That demanded ENOSPC after 90 s with ample room only reserved, which is [the bug](bug-no-space-with-room-free.md) that was fixed. Such a write now waits without bound. |
+| `TestWritesThatQueueForRoomAreRefusedAsSoonAsOneAlone` fills the cluster first | It keeps its limits, but **the old test was not clearly wrong**. That demanded ENOSPC after 90 s with ample room only reserved, which is [the bug](fixed/bug-no-space-with-room-free.md) that was fixed. Such a write now waits without bound. |
 | The tests of coding and site caches count descriptions and attestations | Still exact, but `checkRatio` is slightly looser. A case with a backup had been dropped, and is back. |
 | Tests with over five founders ask for three seats | As strict, but random faults hardly reach the new default. A directory that remembers no seats has a test again. |
 
@@ -1169,7 +1178,7 @@ No second reader has checked these yet.
 
 | Test | Change | Why |
 |---|---|---|
-| `TestTopFindsTheBusiestOfACrowd` | Expects 40 calls a second of the namer, and not 20, still within a third. | Each change now [checks its path](bug-hidden-hypervisor-gets-leases.md) with a shard. |
+| `TestTopFindsTheBusiestOfACrowd` | Expects 40 calls a second of the namer, and not 20, still within a third. | Each change now [checks its path](limits/bug-hidden-hypervisor-gets-leases.md) with a shard. |
 | `TestANewMountJoinsNoLeftoverThatAloneAnswers` | Unmarked. It calls `DiscoverWorking`, cuts the right metas off instead of stopping them, and demands that they are joined afterwards. | Mounts call that. Commands must still take a minority's word. |
 | `TestASnapshotHasNoResultWithoutTheFrameThatWasConfirmedBeforeIt` | Unmarked. | Its cut now keeps the snapshot from being taken at all, so new tests beside it cover a shard that is only late. |
 | The script `meta-snapshot-waits-for-a-shard-it-has-left` | Replaced by `leaving_test.go`. | It said "right". |
@@ -1202,7 +1211,7 @@ removing a tree took 6.9 s, just after a fenced mount had returned. Its record w
 
 A wait for a lock still has no limit, since no order among its waiters is promised.
 
-The simulation now also lists each directory in the remains of a snapshot, which found [a bug](bug-remains-show-older-directories.md).
+The simulation now also lists each directory in the remains of a snapshot, which found [a bug](fixed/bug-remains-show-older-directories.md).
 It still passes remains in which every file gives an error: only the directed tests demand that a kept part can be read.
 
 ## Locks, pinned tasks and hidden callers
@@ -1220,6 +1229,7 @@ An independent tester of these fixes (a model) asked for the restored reproducer
 | The reproducers of a task's directory lock, a remote rename and a remade lock file | Each now shows the case that is left, and stays marked. The first two have new tests of the fixed case, and the third's first form is in `testdata/fixed`. |
 | The reproducer of open listings | It is in `testdata/fixed`, since the new test sets no limit on the time. |
 | A read above a removed directory in a container | It went with the fix that was undone. `TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory` tries a change there, beside a stalled thread. |
+
 ## Tests of mapped pages
 
 | Test | Change |
@@ -1247,6 +1257,7 @@ A second reader (a model) found the changes of `TestTopFindsTheBusiestOfACrowd`,
 | `TestCallersWithoutTLSLeaveDescriptorsForTheDisk` | It counted the connections that were ever answered. The last ones now take turns, so it counts those that still answer at the end, with the same limits. A second reader (a model) found that as strict, and had it demand answers to late callers too. |
 | Those that call `account.pace` or `awaitTurn` | They pass the header by its address. Their budgets have no spare turns, so they no longer bound the rate at a real store. |
 | `TestASavesCallsGoAheadOfALaunch` | New, beside the launch's test that was found less strict. It labels no call, and does not decide when a processor is idle. |
+
 ## The tests of ced2b657 that are gone
 
 | Test | Its successor |
@@ -1291,7 +1302,7 @@ They have a simulated clock, so their limits, timing and seeds are the same.
 
 ## Pages without the lease
 
-[A writable mapping now waits for a silent holder](bug-promise-short-pause-costs-another-mount-its-write.md), so the tests that need a page without the lease load it read-only and call `mprotect`. A second reader (a model) checked them.
+[A writable mapping now waits for a silent holder](fixed/bug-promise-short-pause-costs-another-mount-its-write.md), so the tests that need a page without the lease load it read-only and call `mprotect`. A second reader (a model) checked them.
 
 | Test | Verdict |
 |---|---|
@@ -1322,21 +1333,349 @@ Five patches in `internal/lab/faults/testdata` no longer applied, and were rewri
 | purge-overlooks-a-hold | errors |
 
 A second reader (a model) found that all nine changed patches plant the same bugs, though `p1-snapshot-takes-effect-late` and `mirror-overwrites-a-change` are broader. It found the changes to the judge, `fence_test.go`, `unseen_test.go` and `drafts_test.go` as strict or stricter.
-Two patches were made again after that, for [changed walks](bug-steps-repeat-their-round-trips.md), and are still caught.
+Two patches were made again after that, for [changed walks](fixed/bug-steps-repeat-their-round-trips.md), and are still caught.
 
 [The stricter judge](#a-stricter-judge) also took `judgeDelayBeside` out of `areas.go`, and `mayWait` out of `judge_roamers.go`. `judge_late_writers.go` and `judge_mappings.go` now name the holder to `judgeDelay`.
 
 ## Clients hear of their losses after a recovery
 
-The loads of `TestBackups` and `TestRecoveries` give up saves just as the metas are lost, and the recovery drops their writes. The tests then required a later `Sync` or change to succeed, which was [the library's bug](bug-lib5-library-sync-confirms-a-lost-write.md).
+The loads of `TestBackups` and `TestRecoveries` give up saves just as the metas are lost, and the recovery drops their writes. The tests then required a later `Sync` or change to succeed, which was [the library's bug](fixed/bug-lib5-library-sync-confirms-a-lost-write.md).
 Now each client calls `Sync` after each recovery (`hearOfLosses`). Only one that has given up a save may get EIO, and only once. All the old checks stay, and so do the limits, the loads and the seeds.
 A second reader (a model) agreed that the old test was wrong. The first version excused any call that was given up, and so missed a planted false EIO in 3 of 4 runs. The reader narrowed it to saves, which catches all 4, and a developer read that.
 
 ## Two cases of a cut frame
 
 crashed-takes.sh no longer checks the copy of `1 2 3 cut:4 snap 4 / 1 2 3`, and a row of takes_test.go has killed tasks for cut frames. A second reader (a model) found that the old cases were right, and that the new ones are easier.
-They fail since [a guess was deleted](bug-whole-take-after-a-fade-in-is-mixed.md), so that case is [an open bug](bug-mended-frame-hides-half-a-take.md), with a marked test.
+They fail since [a guess was deleted](fixed/bug-whole-take-after-a-fade-in-is-mixed.md), so that case is [an open bug](fixed/bug-mended-frame-hides-half-a-take.md), with a marked test.
 
 ## A planted silent loss
 
-p1-loss-is-silent.patch was made again for [the library's late losses](bug-lib5-library-sync-confirms-a-lost-write.md). A second reader (a model) found that it plants the same bug, which one run caught.
+p1-loss-is-silent.patch was made again for [the library's late losses](fixed/bug-lib5-library-sync-confirms-a-lost-write.md). A second reader (a model) found that it plants the same bug, which one run caught.
+
+## The waiter for a very slow client fails
+
+`TestAClientOnAVerySlowLinkLosesNoWriteToARecall` was marked, and required the next writer to succeed after any wait. By [the new rule](recalls-and-progress.md) that writer gets ETIMEDOUT after 30 minutes.
+The test has the same link and load. It now also checks that error and its time, that `status` names the holder, every byte of the holder's file, and that the next writer succeeds afterwards.
+Three tests in `shard/open_files_test.go` call the renamed functions. One of them follows `sendingLimit`, which went from 30 minutes to 28:58, so that a holder with only its word is fenced before a waiter fails.
+
+## No page without the lease
+
+These tests got a page beside a silent writer, which [no longer happens](no-page-without-the-lease.md). Their successors begin the same load and store, which now wait in the fault. No limit is longer.
+
+| Test | Successor | Why it is as strict |
+|---|---|---|
+| `TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged` | `TestAPauseCostsNoWriteToAMappingThatIsMadeWritableMeanwhile` | It demanded EIO and the other's bytes. Now both mounts' bytes must be saved, and the store has the value that a merge would miss. |
+| `TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter` | `TestEveryMappedWriteWaitsForAnUnreachableWriter` | The cases with a lock lose their load beforehand. A case with no sign of writing is new, and a change gets 5 s, not 15. |
+| `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` | `TestAStoreThatWaitsForAnotherWriterDelaysNoChangeAndNoSnapshot` | The change must not wait either. It takes over from the marked `TestAWriteToAMappingThatIsMadeWritableMeanwhileDelaysNoChange` too. |
+| `TestAChangeWaitsForAMappedFilesOtherWriterAndASnapshotDoesNot` | `TestAStoreAndItsMarkerWaitForTheOtherWriterAndASnapshotDoesNot` | The same checks. The marker follows the store's return. |
+| `TestAWriteThatHasBegunWaitsForNoLaterMappedWrite` | Itself | The store is begun, and awaited after the pause. |
+| `TestOnlyASilentHolderLeavesAFillWithoutTheLease` | `TestNoFaultLeavesAFillWithoutTheLease` | The exception is gone. |
+| `TestALoadThroughAWritableMappingWaitsForNoUnreachableWriter`, which was marked, and `TestAMapperIsFoundAfterItsMainThreadHasEnded` | None | Y2 now states that wait, and the search for mappers is gone. |
+
+## Level 2 is no longer served
+
+These tests [lost their case](two-levels-at-a-time.md), since a program of level 2 can no longer connect.
+
+| Test | Successor | Why it is as strict |
+|---|---|---|
+| `TestRemainsWaitForEveryMetaThatWouldNotKnowThem`, the marked `TestRemainsAreNotLeftToAnAbsentMetaThatMayNotKnowThem`, and the marked old_mirror_test.go | `TestEndsConnectIfTheirLevelsOverlap`, `TestANodeRefusesAClusterThatIsLedBelowItsLevels` | The old meta or mirror is shut out, whether it is up or not. |
+| `TestAPageFromAnEarlierReleaseIsMergedUntilItIsReadAgain`, `TestOnlyAStateWithGuardsKeepsAMountFromGoingBack`, and the half of `TestAFreezeEndsNoLeaseWhosePagesAreStillLent` for a next program of level 2 | `TestAStateThatOnlyAnEarlierReleaseCanServeIsRefused` | Such a state is refused. Every state has version 2 at least, which level 2 refuses. |
+| `TestTheHandOverKeepsItsFormat` | Itself | Version 2 has all the fields of version 1. It is looser by the fields in handover-retired.txt, each with its reason. |
+| `TestRemount` and `TestTheKernelAsksForEveryLiveNameWhateverTheOptions` | Themselves | They give `--read-leases`, which is what `--kernel-cache` meant. |
+| Three tests in the shard's level_test.go, one in its sizes_test.go, and the stores' rig | Themselves | They ran at level 2, and now run at one that is served. No check has changed. |
+| The marked `TestAMoveByTheFirstReleasesCountsAfterTwoUpgrades` | Itself, unmarked | It goes on to level 4, where the fix is. Its check is the same. |
+
+## Mounts in a pid namespace of their own
+
+A mount now [refuses callers outside its pid namespace](one-way-to-see-callers.md), so no test can use such a mount from outside.
+No limit, load or seed has changed. Tests with "Unseen" or "InAContainer" in their names were renamed after what they now do.
+
+| The namespace served to | Successor |
+|---|---|
+| Hide a caller's system call, descriptors or mappings: `TestPageCache`, `mappers_test.go`, `marker_test.go` and most others | The same test on a mount without the right to trace (`untraced_test.go`). It has no host's procfs to fall back on either. |
+| Stand for a container: the tasks of `task_locks_test.go` and `task_containers_test.go`, groups, capabilities, removed ACLs, appends by flag and plain writes at a former end | The same scenarios, with the *callers* in pid and mount namespaces on the host's mount (`containers_test.go`). The old ones passed only by the host's procfs. |
+| Make the mount guess among the host's threads: three tests with a stalled bystander | The same tests on a plain mount. The marked case of a relative path is now required. |
+| Repeat a test of a plain mount: `TestOthersAtADestinationInAContainer`, `TestAMountThatCannotReachItselfCutsNoUnseenWrite`, `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock`, and the second half of `TestAMountInAContainerTellsACloseFromAnExit` | That test. The first half is `TestAnErrorToAChildsExitReportsNoLoss`. `TestAResetLetsNoOrphanGoOnWithoutItsLock` has its holder in a container. |
+| Show a bug of mounts without any procfs: the marked tests of setgid, removed ACLs, resets, killed callers, cut writes, two mappings and two of tasks | Their scenarios are required of a container's callers, or of a plain or untraced mount. `TestMounts/unseen-callers` requires the refusal. |
+
+`TestADiffFailsThatDependsOnGroupsWhichNobodyCanName` required "cannot tell". The mount now reads the groups, so `TestADiffGoesByGroupsWhichItsUserNamespaceCannotName` requires the true diff.
+`TestMounts/container` runs its old steps twice: on a borrowed mount, and on one inside the container.
+Three reproducers have their callers in a container, and that of a ring of copies has untraced mounts. Six unit tests in `mount/walks_test.go` and `caller/host_writes_test.go` went with the code that they tested.
+
+The fault rig had one of three mounts in a pid namespace. Now the whole load is in one, since it is a single process. The audit and the operator's commands stay outside.
+So the rig no longer has a mount that cannot trace, apart from the load's calls by io_uring.
+
+## One inode for an open file
+
+Readers [now wait](one-inode-for-an-open-file.md) where they got a second inode, and a rise of the size waits for a stalled append.
+
+| Test | Successor | Why it is as strict |
+|---|---|---|
+| `TestAReaderWaitsForNoSynchronousAppend`, and the marked `TestThatReadersMappingSeesAStoreAtOnce` | `TestAReaderThatWaitsForASynchronousAppendSharesItsPages` | The open may wait, as Y2 says. It has the later checks of both, and a save and a snapshot must take under 5 s meanwhile. |
+| `TestAReaderGetsNewPermissionsBesideAStalledTruncation` | Itself | The last reader may wait, and must then get the file. The refusal and the `stat` are as quick as before, and a save and a snapshot must be too. |
+| `TestAFileThatIsOpenedWhileAWriteWaitsHasOneInode` | Itself | On an untraced mount the reopened path descriptor may give ESTALE. Whatever is opened must now show a store in its mapping. |
+| The marked `TestAMappingShowsNoStalledAppendAtAFormerEnd` | Itself | The open runs beside the stall, since it waits for that. It must not end first, and `RWF_APPEND` is new. |
+| The reproducer `open-waits-for-a-stalled-truncation-after-a-chmod` | None | Y2 now states that wait. |
+| The marked tests of an untraced read into a mapping, and of an untraced append after a gap | None | They show limits. |
+
+## The verdict stops guessing
+
+[The rule](verdict-without-guesses.md) overturns tests that called a shot safe although a frame had been written again. No shot that a test refused is now expected to pass without a flag. "Safe" has become "complete" throughout, in the fault load's scenario too.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestMixedTakes`, and the changes of `TestAFinishedShotStaysSafe…` | Each history is kept. Those that write a frame again must now be refused, and pass with `Mixed`. | `TestAWholeTakeIsCompleteSinceItsStart` demands that a whole take passes with `Since`, and that half a further one does not. |
+| `TestSizesExcuseOnlyAMendedFrame`, `TestHalfATakeThatEvensOutMendedFrames`, `send/rewrites_test.go` | Deleted with the functions that they called. | No size excuses a frame. `TestTheVerdictOnRandomHistoriesIsTrue` demands the exact frames, in three copies too. |
+| frame-history.sh, frame-successors.sh, crashed-takes.sh, takes.sh | A whole take is checked with `--since`. So is most of what is mixed, or the earlier take alone would refuse it. | Copies are now checked in every case of crashed-takes.sh. |
+| frame-ranges.sh, killed-writer.sh, render-job.sh, the console's test | `--mixed` or an ignored pass after a cut frame has been replaced. The example's dead task is killed. | They test other things. |
+| `TestAWriterThatDiesWithOnlyAMapping…` | A worker's SIGTERM must now leave the file unfinished. | It refuses more. |
+| Thirteen marked reproducers, and `TestAWriterThatDiesAfterItsUnmapping…` | Deleted. Most demanded a guess. | Each bug's file names its test. |
+
+## A restore counts no stores
+
+These follow from [the new rule](repair-while-a-recovery-is-pending.md). The successors are in `internal/lab/sim/backups_pending_test.go`.
+
+| Test | What it required | Successor |
+|---|---|---|
+| `TestABackupThatLostItsStoresWithoutRepairIsRefused` | After a recovery, a backup is refused once three disks have been replaced, and whole after two, or with no recovery. | `TestABackupThatARecoveryKeepsOutlastsItsStores` replaces all three, and requires every byte of every file. |
+| `TestOnlyStoresThatHeldAnUnrepairedBackupCountAsLost` | The deleted count gives certain numbers. | Where it required a refusal, `TestTheNewerBackupOutlastsStoresThatTheOlderDoesNotKnow` requires the data, and `TestARecoveryIsNotAcceptedUnawaresWhileDataIsMissing` an error if that is gone. Two more restore backups that it refused wrongly. |
+| `TestARecoveryKnowsOfAFirstBackupThatNoStoreHasNoted` | A backup that is made with every store down is kept by a recovery, and can be restored. | `TestABackupFailsUntilMostStoresHaveNotedIt` requires that to fail and leave nothing with half of them down. It then makes the old checks with three of four, and a timeline that has forgotten the backup. |
+| `TestARecoveryIsNotAcceptedWhileItsParityIsNeeded` | Accepting is refused while nothing that is decoded can be stored. It refused only `PutCopy`. A store now rebuilds the lost pieces for itself, so the parity was no longer needed, and the test failed. | It also refuses the lists by which a store finds those pieces, and has the same checks. `TestPiecesThatWereRebuiltFromDescriptionsNeedNoParity` has the old fault, and requires the warning and every file. |
+
+The simulation's helper `acceptRecovery` passes `MissingData`, so its callers get the call that they had. They judge the losses themselves. The fault tests and the tests with real processes pass no flag, and so now run the check too.
+
+## `..` in a directory that was moved and removed
+
+`TestNothingIsChangedByWayOfADirectoryThatWasMovedAndRemoved` required that `..` can be opened there, which gave [the former parent](fixed/bug-mount-dotdot-acts-in-old-parent.md). It now requires ESTALE,
+and `TestTheParentOfARemovedDirectoryCanBeRead` requires that open after a plain removal. `TestABystanderLetsNobodyChangeTheFormerParentOfARemovedDirectory` required a `stat` of the same parent, and now an `fstat` of the directory.
+
+`TestASlowTableOfMountsHoldsUpNoCaller` went with the tables of mounts, which a walk [no longer reads](fixed/bug-two-calls-are-taken-for-one.md).
+
+## A user's task fails if it cannot copy an ACL
+
+`TestAUsersTaskThatCannotCopyAnACLLetsNoBarredUserIn` expected two commands to succeed, and now expects them to fail with a clear message ([why](fixed/bug-client-pinned-task-cannot-copy-acls.md)).
+One is `sed -i` on files whose ACL bars a user. The other is `copy2` of a file whose ACL lets a colleague write, which gave the whole group that right.
+Every other demand stays, and five kinds of copy are new. A second reader (a model) found it stricter: the barred user must still be kept out of every copy.
+
+## Five marked tests that asked for more than their fixes give
+
+A second reader (a model) found four as strict as their fixes allow. The context's is looser by a byte, as its promise now is. The lost directory's needs an option, so the old test is back beside it, and still marked.
+
+| Gone | Successor | Why |
+|---|---|---|
+| `TestANewMountJoinsNoWorkingClusterThatHasTakenAllItsAddresses` | `TestAMountPointTakesNoOtherClusterAtTheSameAddressesUntilItIsTold` | It played a first mount, which [cannot know](limits/bug-new-mount-joins-another-cluster.md). Its second reader had asked for a later one. |
+| `TestAStuckMountIsListedWhateverItsFellowsReport` | `TestAStuckMountIsListedOrElseTheListSaysThatItIsIncomplete` | The same reports must now give [a clear error](fixed/bug-stuck-client-is-not-listed.md). |
+| `TestTheLargestCredentialIsRenewedWhileItsNodeRuns` | The same, with the largest that `credential issue` accepts | Larger ones [are refused](fixed/bug-large-credential-is-not-renewed.md). |
+| `TestTheNumberOfALostDirectoryReachesNoOther…` | The same, with the directory's tag kept as a mount keeps it | A bare `Node` is [only a number](fixed/bug-raft-old-disks-write-lands-in-other-file.md). It now also checks `stat`, a listing and a client that has no record. |
+| `TestAContextHasAtMostSevenBytes` | `TestAContextStaysSmall` | [The promise was wrong](fixed/bug-context-has-over-seven-bytes.md). |
+
+## A second reading of the changes since bd3f0ca6
+
+A second reader (a model), who wrote none of them, went through the diff of the tests and of `internal/lab`, and compared the names of all tests before and after.
+
+| Change | Verdict |
+|---|---|
+| The waiter for a very slow client | Stricter. It has the same link and load, and is now required. |
+| No page without the lease | As strict. Each successor has the old steps, and demands the bytes where the old one demanded EIO. |
+| One inode for an open file | Looser by the reader's wait, which Y2 now states, and by one ESTALE on an untraced mount. Stricter about what a mapping shows. |
+| Level 2 is no longer served | As strict, with one gap, see below. |
+| Mounts in a pid namespace | Weaker in places, and strengthened, see below. |
+| The verdict stops guessing | As strict. No shot that a test refused now passes without a flag, and each loosened history has a refusal beside it. |
+| A restore counts no stores | As strict. The old tests demanded a refusal, and the new ones the data. The parity test refuses more calls, and its old fault has a test of its own. |
+| `..` in a moved and removed directory | As strict. The old open demanded the bug. |
+| The hand-over's format | Looser only by the retired fields. Each has a refusal, or a reason why nothing is lost. |
+| Planted bugs | Only paths and context have changed. Each plants the same mistake. |
+
+**The fault rig** No limit, round, load, seed or rule of the judge has changed, apart from the word "complete". As the first process of its namespace, the load still ends by its own handler of SIGTERM, and its status is still checked.
+The old mount in a namespace could read the host's procfs, and that mode is gone. But it also took the paths for unknown calls under faults, and no mount of the rig does now.
+We ran the rounds `clients` and `storm` once with that mount untraced, on two cores (`--light --scenarios`, seed 1): 25 faults, 138 snapshots and no violation. CI has no such run.
+The rig still finds the planted `pin-hides-lost-writes`, whose tasks now run in that namespace: 4 violations with it and none without, in one run each.
+
+**Mounts in a pid namespace** Several scenarios had been required of a mount that saw nothing, and their successors ran only with full tracing. They now run untraced too: five tests of tasks, and `TestUntracedProgramsHaveTheirOwnGroupsAndCapabilities`.
+The second half of `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock` had no successor, and failed when it was put back. That is [fixed](fixed/bug-lock-holder-goes-on-after-a-reset.md).
+The marked tests of [an untraced append](fixed/bug-unseen-append-after-a-truncation.md) and of [a cut write](fixed/bug-unreachable-mount-cuts-a-write.md) still fail on such a mount, and are back.
+
+**Level 4's tests** We planted six mistakes. Five were caught: no note of lost moves, that note in every cluster, a server that ignores the mount floor, a greeting that admits level 2, and a result of level 4 at level 3.
+A shard that serves at level 2 was not, so `TestAShardServesNobodyBelowTheLowestLevel` is new. That metas, stores and clients do call the checks of the level has been [tried only by hand](two-levels-at-a-time.md).
+
+**The runner** It has the same seeds, tags and packages as the old scripts, still fails a skipped test, and adds a mode. Tests of racy bugs are no longer tried, but could never fail.
+The limits of 15 and 45 minutes now hold for each test, and not for each package. They only end hangs.
+`TestMarksAndJournalNameTheSameBugs` no longer reads the README, which is generated and has its own test. It now spares a bug whose file says that it has no test, as the README's list of those used to.
+
+## Mounts that other tests keep alive
+
+Tests that wait for a mount's process to end now remove the mount point first ([why](test-time.md)). A second reader (a model) found them as strict: the mount's private copy is in no directory, so a leak of that still fails.
+The same reader found that `TestMarksAndJournalNameTheSameBugs` had become looser when one line in a bug's file could spare it. The test now names the bugs that have no test.
+
+## Appends that have become direct
+
+A second reader (a model) found the changes to the first and the last as strict. The other only adds cases.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAMappingShowsNoStalledAppendAtAFormerEnd` | Under `O_APPEND` the open need not wait, and the mapping must still show the other mount's bytes. The new case "fcntl" demands the wait. | Such an append [no longer uses the pages](appends-past-the-pages.md). |
+| `TestAWriteBackLosesNothingBeyondTheKernelsSize` | Its copied write has two more cases, and is repeated after EINTR. | Its first case has become direct. |
+| `TestAMappingFollowsCachedAppendsOfTwoMounts` | It is unmarked, and runs for 10 s in place of 60. On an old kernel it maps through no descriptor with `O_APPEND`. | It now runs in CI, beside tests that force the order. That mapping gives ENODEV there. |
+## The proof from a call's path
+
+`TestAPathEntersADeviceOnlyByOrdinaryNames` went with `caller/entry.go`, since [no path is read any more](counting-system-calls.md).
+Its successors are `TestEachCallIsCountedOnceAsItBegins` and the unmarked `TestAStatIsNotContinuedThroughALinkThatChangesMeanwhile`. `walk-never-ends.patch` plants the same bug in today's line. A second reader (a model) found them as strict.
+
+## The scripts of TestMounts
+
+The scripts and the four slow scenarios of `TestMounts` are now subtests of `TestMountsRunScripts`, with the same text and limits ([why](test-time.md)).
+Both tests end with "all space comes back". The scripts still share one cluster, but eight run at a time, and not all 51.
+The scenarios that stay in `TestMounts` no longer meet what the scripts left behind.
+
+`scripts/test -mode race` no longer checks protobuf's own use of package `unsafe`, and pebble's report of a leaked iterator lacks the stack. It watches the same code for races.
+A second reader (a model) found the same checks and limits, and accepts that fewer scripts meet on a mount.
+
+## The proof from a call's path
+
+`TestAPathEntersADeviceOnlyByOrdinaryNames` went with `caller/entry.go`, since [no path is read any more](counting-system-calls.md).
+Its successors are `TestEachCallIsCountedOnceAsItBegins` and the unmarked `TestAStatIsNotContinuedThroughALinkThatChangesMeanwhile`. `walk-never-ends.patch` plants the same bug in today's line.
+A second reader (a model) agrees.
+
+## Tags in Nodes
+
+The tag is now [a part of `client.Node`](fixed/bug-raft-old-disks-write-lands-in-other-file.md).
+
+| Test | What became of it |
+|---|---|
+| `TestADirectorysTagIsKeptUntilTheKernelHasForgottenAllItsNodes` | It has gone with the mount's table of tags. A node's tag is in its ID, which `TestEachLiveNodeInAStateOfLevel3GetsItsTag` and `TestTheHandOverKeepsItsFormat` follow through a remount. |
+| `TestTheNumberOfALostDirectoryReachesNoOtherThoughNobodyNoticesTheLoss` | It has no `CheckDirsBy`, tries 17 calls instead of 3, with and without read leases, and demands that the new directory works while the lost one's Node is kept. |
+| `TestTheNumberOfALostFileReachesNoOtherThoughNobodyNoticesTheLoss` | Its set-up compares numbers instead of Nodes, which now differ. |
+
+A second reader (a model) found them stricter.
+
+## A user's task copies ACLs
+
+`TestAUsersTaskThatCannotCopyAnACLLetsNoBarredUserIn` wanted such copies to fail, and to keep the barred user out. [They now succeed](task-listener.md).
+`TestAUsersTaskCopiesACLsOnEveryFileSystem` wants each to have its source's ACL, and so to keep that user out, also to and from a local disk. It replaces `TestReproducers/client-pinned-task-cannot-copy-acls` too.
+Its copies by two programs, and with the mode first, now also set the ACL. A `chmod` alone gives the mode that it asks for, as outside a task.
+`TestReproducers/task-directory-lock-excludes-nobody` gave way to `TestATaskIsRefusedTheLockOfADirectoryThatOnlyItHas`.
+`TestReproducers/field-pinned-directory-claims-to-be-writable` gave way to lines in `TestMounts/pin-users`, which also ask in strict tasks and in a user's.
+`TestReproducers/users-task-drops-a-files-group` gave way to `TestAUsersTaskKeepsAFilesGroupOrFails`.
+A second reader (a model) found these stricter: every copy must still keep the barred user out, and must now succeed too.
+
+## The final audit reads side by side
+
+`TestPromisesHoldUnderFaults`, `TestWritersThatWakeAfterAFence` and the other tests of `internal/lab/faults` end with an audit, which [was late on a fast machine](margins-of-the-fault-tests.md).
+It now reads on all mounts at once, and opens each snapshot's top once. Each mount reads the same names as before. The load, the faults, the seeds and all limits are as they were.
+A second reader (a model) found it as strict. Only repeated walks through `.snap` on a healed cluster are gone, and one stays for each snapshot and mount.
+
+## Writes that a mount cannot judge
+
+| Overturned | Successor | Why |
+|---|---|---|
+| `TestAnUntracedPlainWriteGoesOnAfterAnotherMountsTruncation`, now marked as a known bug | "plain write after a truncation" in `TestAnUntracedAppendFollowsAnotherMountsGapOrTruncation` wants exactly one EINTR, and then the same bytes | [It may be an append](fixed/bug-unseen-append-after-a-truncation.md). |
+| "adjoining ranges need no second try" in `TestUntracedWritesThatMayBeAppends` | The same in `TestAContainersPlainWritesAreTakenForNoAppends`. Untraced, it wants exactly one EINTR for each range. | The same. |
+| `TestAnUntracedMountThatCannotReachItselfCutsNoWrite`, which was expected to fail | `TestAnUntracedMountThatCannotReachItselfRefusesWritesThatItCouldCut` | [The write is refused](fixed/bug-unreachable-mount-cuts-a-write.md) before it can stall, and no byte of it is in a snapshot. |
+
+A second reader (a model) found them as strict: each wants the same bytes, and exactly one error.
+
+## The other names that have gone since bd3f0ca6
+
+Entries above cover these 47 only by their kind. A second reader (a model) compared each with its successor. Two are weaker, by an error that ends a loss of data and that is listed as a bug.
+
+| Gone | Successor, or why there is none |
+|---|---|
+| **Renamed, with "complete" for "safe"** | |
+| `TestAFinishedShotStaysSafeWhereverTheCheckStarts` | `TestAFinishedShotStaysCompleteWhereverTheCheckStarts`. The changes that write a frame again went to `TestFramesThatWereWrittenAgainTakeAFlagWhereverTheCheckStarts`. |
+| `TestAPassOfAnyProgramIsSafeOnlyWithAllItsFrames` | `TestAPassOfAnyProgramIsCompleteOnlyWithAllItsFrames` |
+| `TestASafeReportNamesEveryFile` | `TestACompleteReportNamesEveryFile` |
+| `TestASpoiltShotIsNeverSafeWhereverTheCheckStarts` | `TestASpoiltShotIsNeverCompleteWhereverTheCheckStarts` |
+| `TestASurveyThatEndsEarlyIsNotSafeAndInventsNoGaps` | `TestASurveyThatEndsEarlyIsNotCompleteAndInventsNoGaps` |
+| `TestWhatLiesBesideAFinishedShotLeavesItSafe` | `TestWhatLiesBesideAFinishedShotLeavesItComplete` |
+| **The same steps, on an untraced mount or from a container, since no mount serves callers that it cannot see** | |
+| `TestAKilledCallerOfAContainersMountEndsOnceTheServersAreBack` | `TestAKilledUntracedCallerEndsOnceTheServersAreBack` |
+| `TestAShrunkFilesLastPageBesideWritesInAContainer` | `TestAShrunkFilesLastPageBesideUntracedWrites` |
+| `TestASignalEndsNoStalledSaveInAContainer` | `TestASignalEndsNoStalledUntracedSave` |
+| `TestAnUnseenCallerFindsEachNewNameAtTheTop` | `TestAnUntracedCallerFindsEachNewNameAtTheTop` |
+| `TestAnUnseenStatWaitsForNoRoom` | `TestAnUntracedStatWaitsForNoRoom` |
+| `TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile` | `TestAnUntracedTruncationByPathFollowsMappedWritesToItsOwnFile` |
+| `TestOnlyOneContainerWinsARename` | `TestOnlyOneUntracedCallerWinsARename` |
+| `TestTheLossOfAStoreIsReportedToEachUnseenProcessToo` | `TestTheLossOfAStoreIsReportedToEachUntracedProcessToo` |
+| `TestAnUnseenTaskPassesAChangedDirectoryByItsOtherGroups` | `TestAContainersTaskPassesAChangedDirectoryByItsOtherGroups` |
+| `TestAnUnseenAppendFollowsAnotherMountsGap` | `TestAContainersAppendFollowsAnotherMountsGap` |
+| `TestAnUnseenAppendFollowsAnotherMountsTruncation` | `TestAContainersAppendFollowsAnotherMountsTruncation` |
+| `TestAnUnseenMemberIsToldFromAStrangerWhoWritesElsewhere` | `TestAMemberIsToldFromAStrangerWhoWritesElsewhere`, on a plain mount. The guess among the host's threads is gone. |
+| `TestAChangeElsewhereFailsNoUnseenReadInARemovedDirectory` | `TestAChangeElsewhereFailsNoReadInARemovedDirectory`, likewise |
+| `TestWritesInAContainerWithoutTheHostsProcfs` | `TestUntracedWritesThatMayBeAppends`. **Weaker:** each adjoining range now gets one EINTR, [as above](#writes-that-a-mount-cannot-judge). |
+| `TestAnUnseenPlainWriteGoesOnAfterAnotherMountsTruncation` | `TestAnUntracedPlainWriteGoesOnAfterAnotherMountsTruncation`. **Weaker:** it is now marked, for the same reason. |
+| **Marked as known bugs then, and required now** | |
+| `TestAChangeByARelativePathFailsNoUnseenReadInARemovedDirectory` | "by a relative path" in `TestAChangeElsewhereFailsNoReadInARemovedDirectory` |
+| `TestAKilledUnseenCallerEndsDuringAnOutage` | `TestAKilledProgramInAContainerEndsDuringAnOutage` |
+| `TestAMountThatCannotReachItselfCutsNoWriteWithoutTheHostsProcfs` | `TestAnUntracedMountThatCannotReachItselfRefusesWritesThatItCouldCut` |
+| `TestATaskPassesByItsOtherGroupsWithoutTheHostsProcfs` | A scenario of `TestUntracedProgramsHaveTheirOwnGroupsAndCapabilities` |
+| `TestAWriteByAMemberLeavesAFileSetgidWithoutAnyProcfs` | Another of them |
+| `TestNoACLIsReadAfterItsRemovalWithoutAnyProcfs` | Its case, a new owner of a file of mode 600, is in `TestAContainersProgramsHaveTheirOwnGroupsAndCapabilities`. Untraced mounts have the two other cases. |
+| `TestATaskThatOnlyReadSucceedsWithoutTheHostsProcfs` | "untraced/changed" in `TestOnlyTheWriterOfAFileFailsWhenItsLiveDirectoryIsReplaced` |
+| `TestAnOpenFileWithManyLinksKeepsItsPathInAContainer` | `TestAnUntracedOpenFileWithManyLinksKeepsItsPath` |
+| `TestAnUnseenAppendFollowsAGapWithoutTheHostsProcfs` | "gap" in `TestAnUntracedAppendFollowsAnotherMountsGapOrTruncation`, after one EINTR |
+| `TestOneErrorIsEnoughForAllMappingsOfAnUnseenProcess` | The second half of `TestTheLossOfAStoreIsReportedToEachUntracedProcessToo` |
+| `TestAnUnseenWriterThatDiesLeavesItsFileUnfinished` | `TestAnUntracedWriterThatDiesLeavesItsFileUnfinished` |
+| **Marked as known bugs then, so they demanded nothing, and with no successor** | |
+| `TestAClientWhoseClocksHaveStoppedReadsNothingOld` | It showed [a limit](limits/bug-hidden-hypervisor-gets-leases.md) of `--read-leases`. |
+| `TestAShardOfTheFirstReleasesCanTellARecoveryOfItsRollback` | It showed [a limit](limits/bug-first-releases-torn-rollback-is-unnoticed.md). |
+| `TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages` | It showed [a limit](limits/bug-mount-read-into-mapping-lost.md). |
+| `TestAWriterThatDiesAfterItsUnmappingLeavesItsFileFinished` | It demanded [a guess](fixed/bug-crash-after-munmap-spoils-a-finished-frame.md). The report now says only that the writer died. |
+| `TestAMirrorOfTheLastReleaseWaitsForASnapshotThatIsBeingChecked` | That release was of level 2, which `TestEndsConnectIfTheirLevelsOverlap` shuts out. |
+| **Gone with their code** | |
+| `TestAHiddenCallerDoesNotWaitForTheWalksOfOthers`, `TestAHiddenCallerOfAFencedMountReadsADirectoryOnceForAStep`, `TestALateAnswerToOneHiddenCallerGivesAnotherNoOldName`, `TestAStepThroughADirectoryWithOldTimesTakesOneRead` | Callers without an id shared their walks. `TestMountsRunScripts/unseen-callers` requires that they are refused. |
+| `TestANestedTasksThreadHasBoundBothViews`, `TestAWriteToTheSameInodeOfAnotherMountIsNotTheCallers` | They tested the search for such a caller in the host's procfs. |
+| `TestOnlyASequenceThatIsAllNewLosesItsCopysOwnDifferences` | A copy no longer guesses at counts. `TestTheVerdictOnRandomHistoriesIsTrue` checks copies. |
+| **The tools** | |
+| `TestAFailureIsRepeatedAtTheEnd` | "TestFails" in `TestOnlyPassingTestsPass`, and `TestTheSummaryIsShortAndHasCrashesFirst` |
+| `TestKnownBugsAreListedAndNotCountedAsPassed` | "TestKnown" in `TestOnlyPassingTestsPass` |
+| `TestMarksJournalAndKnownIssuesNameTheSameBugs` | `TestMarksAndJournalNameTheSameBugs`, and `TestTheProjectsListsAreCurrent` for the README |
+
+The same reader went through the files of fault tests that have lost lines since then, and found none looser.
+
+| File | What changed |
+|---|---|
+| p1-loss-is-silent.patch, punch-leaves-a-byte.patch | Only paths and context. |
+| pin-hides-a-failed-read.patch | Only context. The new `spoil` marks a take's files, and fails no task, so it does not hide the planted bug. |
+| backups_test.go | The helper no longer calls `AskHolders`, which the restore has lost. |
+| backups_unrepaired_test.go | One test has moved to backups_pending_test.go, and [two have successors](#a-restore-counts-no-stores) there. |
+| coding_recovery_test.go | One test refuses a further call, and its old fault has a test of its own. |
+| discover_test.go | A marked test became [a limit](limits/bug-new-mount-joins-another-cluster.md), and a required test of real processes. |
+| lent_pages_test.go | A fill must now have the lease in every case, so the 5 s for one without it are gone. The freeze has lost its half for level 2. |
+
+## Direct writers on a mount that cannot reach itself
+
+`TestAnOldKernelGetsNoWritablePageFromAMountThatCannotReachItself` wanted EIO from a read and a write, which then went through the kernel's pages. Such a handle is now direct, so both must succeed.
+The test maps the file instead, and wants the store refused. It fails without `securePages`. A second reader (a model) found it as strict.
+
+## `TestWhatEachSystemCallCostsWithoutClocks`
+
+Its limits for a rename, `..` and links went up again by one to three reads, since the lower ones had been reached by [a wrong answer](one-walk-for-a-call.md#the-wrong-guess). None is above its first value.
+
+## A wiped store that had no data
+
+`TestARecoveryIsNotAcceptedWhileItsParityIsNeeded` failed once in CI, and once in 62 further runs. It wiped store 0, which by chance can have no piece of data, so that no parity is needed.
+We counted those pieces in 180 runs that wiped the store with the fewest. All 3 with none failed in the same words, and all 177 others passed.
+The test now wipes the store with the fewest but some. A second reader (a model) found the assertions as strict, and asked for the fewest in place of the most, which could hide a miss.
+
+## `TestATakeIsNotSafeWithoutAnUnreadableTextureOnAnUntracedMount`
+
+It let a strict task read a program that it may not run, and left out the two tries to run that. Such a mount [cannot tell those apart](fixed/bug-take-is-safe-without-a-refused-program.md), and N13 needs the tries to fail.
+The test now wants both tries to fail there, and so a `stat` of such a program in a live directory. A mount that sees calls must pass that `stat`, and all that it passed before.
+
+## Pinned trees come from the stores
+
+`TestBenchLaunchesACrowdOfSessionsOrOfMounts` told a pinned launch by its calls of `Subtree`, which [such a launch no longer makes](listing-blobs.md). It now goes by those of `ReadBlob`.
+`TestAPinnedTreeCostsAFewCalls` allowed six subtrees. It now allows a pointer and a blob for each of those, and no subtree from a shard.
+`TestAWarmTaskMakesFewCalls` counts calls to metas, so it leaves out `ReadBlob`, which goes to a store.
+`TestEachRoleMayCallTheseMethodsOnly` and `TestACacheMayCallTheseMethodsOnly` list the new calls.
+## Errors of `snapshot` and `take` exit with 2
+
+The takes' scripts demanded the status 1 of errors and of verdicts alike. They now demand 2 of each error, with the same words. `run` in `internal/lab/e2e/main_test.go` accepts 2 from those commands, unless it is a panic's.
+`TestAWarmTaskMakesFewCalls` now allows 14, 18 and 48 calls, where it allowed 19, 22 and over 60.
+`TestWhatTheStoresHaveOfADeletedSnapshotGoesStale` no longer waits 5 s. `TestAnEditionEndsWhenItsDirectoryIsMovedOut` has become `TestThereIsNoEditionOfASnapshotThatAMoveCouldHide`, since no such edition is given out any more.
+
+## `TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange`
+
+Its process crashed in the race detector's own runtime (`CHECK failed: sanitizer_thread_registry.cpp:296`), once in CI and in 2 of 100 further runs. We first blamed the detector.
+But the test ended with its store still under way, and then unmapped the page. We infer that the kernel finished the store in memory that the detector had since been given at that address.
+The test now also waits for the store, after its assertion, and passed 200 runs of 200.

@@ -14,7 +14,7 @@ So on one machine the clients bound a launch, and the servers' job is to keep it
 
 ## Priorities
 
-A leader [cannot tell](bug-launch-stalls-saves.md) a save's lookups from a launch's. Nor can it go by a connection's history, since renewals use other connections and other metas than commits do.
+A leader [cannot tell](fixed/bug-launch-stalls-saves.md) a save's lookups from a launch's. Nor can it go by a connection's history, since renewals use other connections and other metas than commits do.
 The client knows, so it says. Go has no priorities, so the server lets such calls in only when a processor has nothing to run. Slots held for the length of a call were not built:
 a handler that waits for a barrier or a disk would keep one.
 
@@ -64,13 +64,13 @@ On the quiet machine 300 idle mounts added about 0.1% of a core each, and up to 
 
 - **20,000 sessions** on one credential (`dea99428`, 80 files of 1 KiB each, twenty sessions to a connection since the machine allows 20,000 open files) all ran their task within 123 s, with no wrong answer.
   But three lost their session, and the savers' p99 was 40 s. The metas' five cores and the crowd's were full throughout. The logs were not kept. We suspect polls behind their fellows' reads, for which the passes were added, or starved clients. Three more runs lost none, but the search found
-  [a way to lose them all](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md).
+  [a way to lose them all](fixed/bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md).
 - **Savers beside 20,000 sessions** still wait. Before and after the change to probes, the launch took 92 and 95 s, and their p99 was 54 and 73 s. In the second, on a busier host, leaders lost their majority seven times.
   Heartbeats and polls were over half of the metas' calls, and all are urgent. So are the 20,000 saves. `HoldPins` was served 58,000 times.
 - **Beside 300 pinned mounts** the savers' p99 was 3.0, 5.1 and 3.6 s with priorities, and 5.8, 3.6 and 2.0 s without, in alternating runs of `46f2646f`. In none of the six did any of their calls to a server take 100 ms.
-  Their mounts [waited for the kernel's table of mounts](bug-lookups-wait-for-the-table-of-mounts.md). The 454 ms above was luck.
+  Their mounts [waited for the kernel's table of mounts](fixed/bug-lookups-wait-for-the-table-of-mounts.md). The 454 ms above was luck.
 - **3,000 sessions against three metas on one core** did not finish in 134 s, and saves waited for all of that. The cluster was then stopped under the benchmark, which counted 147 failures and 2 wrong answers.
-  Their text was not kept; they were [files that went missing with the mounts](bug-bench-blames-an-unmounted-directory.md), as far as can be told. Two more runs, with and without priorities, were ended after a minute. In both, probes for a leader were over
+  Their text was not kept; they were [files that went missing with the mounts](fixed/bug-bench-blames-an-unmounted-directory.md), as far as can be told. Two more runs, with and without priorities, were ended after a minute. In both, probes for a leader were over
   two thirds of all calls (590,000 and 548,000). The routers allowed the crowd 10,000 rounds of probes a second (`wire/restraint.go`), which is more than such metas can answer. With priorities it is worse,
   since probes are urgent: under 500 pins had been asked for, against 2,152. [Busy leaders are now probed rarely](bug-probes-drown-busy-metas.md).
 

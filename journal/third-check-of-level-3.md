@@ -16,7 +16,7 @@ A check counts for every id that it names. Most known bugs were not rerun. Rows 
 | Run | Result |
 |---|---|
 | r1 r2 r5-r11 b1 b2 c2 e2 e3 f1 f2 g1 g2 g4 g5 h1 h2 i1 k1 o2 o3 s1-s4 | Passed. r6 had 50 excused errors. |
-| r4 | **Failed**: 2 stale reads and 12 EIOs on a sound mount, which led to [the find](bug-check3-plain-writes-cost-a-bystander-its-mapped-write.md). Two pins took over 5 s. Y6 failed after a purge got EBUSY in a mirror's destination. A refused `remount` took 37 s. |
+| r4 | **Failed**: 2 stale reads and 12 EIOs on a sound mount, which led to [the find](fixed/bug-check3-plain-writes-cost-a-bystander-its-mapped-write.md). Two pins took over 5 s. Y6 failed after a purge got EBUSY in a mirror's destination. A refused `remount` took 37 s. |
 | r3 | **Failed**: 142 calls ended over 5 s after their own mount's cut, with the cores overloaded. 364 excused errors. In k1's 30 cuts, calls ended within 1.1 s. |
 | c3 e4 | **Failed** O36 once each: 1.03 and 1.001 s. e4 was a second measurement, and both count. |
 | a2 | **Failed** A18 twice: see its row. |

@@ -27,7 +27,7 @@ on the healthy shards until it has one, and today it delays only whoever asked f
 would stop only the writers in that realm, but a snapshot of a show spans every shard. Reads would
 have to wait as well, for the order to be complete. This is reasoning; we did not measure the stall.
 
-The order was later [made complete in another way](bug-snapshot-is-not-one-point-in-time.md), which holds nothing back.
+The order was later [made complete in another way](fixed/bug-snapshot-is-not-one-point-in-time.md), which holds nothing back.
 
 ## Should every mkdir pass through the timeline?
 

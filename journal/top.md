@@ -9,7 +9,7 @@ holds anyway, and only where it turns to a server, so a cached read does not tou
 **A report covers the last three to six seconds, and replaces the one before.** Reports of differences would make the leader keep a history
 for each client, and a lost heartbeat or a new leader would leave a gap. As it is, the leader stores one report for each busy client and
 adds them up only when asked. Paths come from the timeline's own tree, where it also checks the caller's subtrees.
-A first version built 32 paths at a time while commands waited. In a deep tree that [stops them](bug-lists-of-a-deep-tree-stop-commands.md), so it reads from a frozen state.
+A first version built 32 paths at a time while commands waited. In a deep tree that [stops them](fixed/bug-lists-of-a-deep-tree-stop-commands.md), so it reads from a frozen state.
 
 **What it leaves out.** A client tells 512 directories apart in three seconds, and reports 32. The rest count only in its total. So a
 directory that is everybody's 33rd is missed. A client that makes one call in each of thousands of directories shows as a client, and in no directory.

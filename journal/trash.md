@@ -1,7 +1,7 @@
 # A trash at the stores
 
 **Problem** A shard says that a version is released if no record names it and its session can no longer commit it. A crew that starts on disks from just before a commit says so of confirmed data,
-and [may have no witness](bug-raft-old-disks-make-stores-delete.md). The stores deleted that data, so that even the right disks could not bring it back.
+and [may have no witness](limits/bug-raft-old-disks-make-stores-delete.md). The stores deleted that data, so that even the right disks could not bring it back.
 
 ## What goes there
 

@@ -37,7 +37,7 @@ It is 5.6 to 5.9 s a GiB, and the profile is flat: sending to the two peers 22%,
 | One Go processor (one run) | 5.3 | The stream was 14% slower. |
 | `GOGC=400` (one run) | 5.9 | No gain. |
 
-Lending the forwarder's buffer to its two replies would save 5% at most. We did not build it, since no Network has shared buffers.
+Lending the forwarder's buffer to its two replies would save 5% at most. It was [built later](large-frames.md#what-was-kept).
 
 ## ENOSPC
 

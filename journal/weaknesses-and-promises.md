@@ -15,18 +15,18 @@ One developer (a model) did that, by the words of each row. No second reader has
 
 | Weakness | Row | State |
 |---|---|---|
-| A forced recovery undoes a revocation. | T13 | [Fixed](bug-recovery-forgets-a-revocation-until-a-store-joins.md) |
+| A forced recovery undoes a revocation. | T13 | [Fixed](fixed/bug-recovery-forgets-a-revocation-until-a-store-joins.md) |
 | A site cache gives false bytes. | A5, C1 | Fixed: mounts check a store's signature. |
-| A supervisor passes others' holds, floods the audit, or uses up all rollbacks. | S31, T11 | Fixed: [holds](bug-supervisor-releases-any-hold.md), [audit](bug-supervisor-floods-the-audit.md), [rollbacks](bug-one-supervisor-uses-up-all-rollbacks.md) |
-| A root without `CAP_FOWNER` passes for a former owner. | S46 | [Fixed](bug-unseen-root-passes-for-the-former-owner.md) |
-| Lists and diffs are not charged by their time. | T5 | [Fixed](bug-lists-and-diffs-are-not-charged.md) |
-| `du --snapshots` counts the hidden past of what was moved in. | D5, T2 | [Fixed](bug-du-counts-a-hidden-past.md) |
-| An ACL's mask is taken for the group's rights, or an ACL is made up. | S55 | [Partly fixed](bug-removed-acl-shows-in-a-container.md) |
-| A permit covers what a truncation has cut off. | T2 | [Open](bug-permit-shows-what-was-cut-off.md) |
+| A supervisor passes others' holds, floods the audit, or uses up all rollbacks. | S31, T11 | Fixed: [holds](fixed/bug-supervisor-releases-any-hold.md), [audit](fixed/bug-supervisor-floods-the-audit.md), [rollbacks](fixed/bug-one-supervisor-uses-up-all-rollbacks.md) |
+| A root without `CAP_FOWNER` passes for a former owner. | S46 | [Fixed](fixed/bug-unseen-root-passes-for-the-former-owner.md) |
+| Lists and diffs are not charged by their time. | T5 | [Fixed](fixed/bug-lists-and-diffs-are-not-charged.md) |
+| `du --snapshots` counts the hidden past of what was moved in. | D5, T2 | [Fixed](fixed/bug-du-counts-a-hidden-past.md) |
+| An ACL's mask is taken for the group's rights, or an ACL is made up. | S55 | [Partly fixed](limits/bug-removed-acl-shows-in-a-container.md) |
+| A permit covers what a truncation has cut off. | T2 | [Open](fixed/bug-permit-shows-what-was-cut-off.md) |
 | A machine with hundreds of addresses stalls those that share its credential. | T4, T5 | [Partly fixed](bug-security-one-machine-fences-its-credential.md) |
-| A machine keeps its credential's stuck mounts out of the list. | O8 | [Partly fixed](bug-stuck-client-is-not-listed.md) |
+| A machine keeps its credential's stuck mounts out of the list. | O8 | [Partly fixed](fixed/bug-stuck-client-is-not-listed.md) |
 | One search climbs through any number of directories. | T8 | [Open](bug-one-search-is-never-split.md) |
-| The guard on rolling back a moved-in tree knows no moves from before it existed. | T20 | Those that a recovery has lost are [covered](bug-recovery-forgets-that-a-tree-was-moved-in.md). Known by reading only. No record of those moves is left. Taking every directory for moved in would refuse owners' ordinary rollbacks, and was not built. |
+| The guard on rolling back a moved-in tree knows no moves from before it existed. | T20 | Those that a recovery has lost are [covered](fixed/bug-recovery-forgets-that-a-tree-was-moved-in.md). Known by reading only. No record of those moves is left. Taking every directory for moved in would refuse owners' ordinary rollbacks, and was not built. |
 
 ## They break none
 
@@ -62,9 +62,9 @@ These had been known only by reading. Each is one run on four busy cores, and br
 
 | Lead | Outcome |
 |---|---|
-| Root's pin shows a user an ancestor's snapshot that denies her. A view passes `noexec`. | Fixed with [two](bug-access-pin-passes-a-closed-live-directory.md) other [bugs](bug-access-pin-writes-to-a-read-only-volume.md). |
-| Tasks fill a mount's memory. | [Fixed](bug-one-users-tasks-fill-a-mount.md) |
-| A user takes the directory of the session files. | [Fixed](bug-user-takes-the-directory-of-session-files.md) |
-| `sync` gives a planted file setuid. | [Fixed](bug-sync-gives-a-planted-file-setuid.md) |
+| Root's pin shows a user an ancestor's snapshot that denies her. A view passes `noexec`. | Fixed with [two](fixed/bug-access-pin-passes-a-closed-live-directory.md) other [bugs](fixed/bug-access-pin-writes-to-a-read-only-volume.md). |
+| Tasks fill a mount's memory. | [Fixed](fixed/bug-one-users-tasks-fill-a-mount.md) |
+| A user takes the directory of the session files. | [Fixed](fixed/bug-user-takes-the-directory-of-session-files.md) |
+| `sync` gives a planted file setuid. | [Fixed](fixed/bug-sync-gives-a-planted-file-setuid.md) |
 | A swapped link misleads `warm`. | By reading, gone: it walks a pin through an open directory. |
 | `snapshot delete` prints escapes. | By reading, gone: it quotes the directory. |

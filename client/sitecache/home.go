@@ -1,6 +1,7 @@
 package sitecache
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -68,7 +69,7 @@ func (c *Cache) heartbeat(ctx context.Context) error {
 	c.stores.Update(reply.Map, reply.Era)
 	c.router.SetCrowd(reply.Sessions)
 	c.router.Learn(reply.Roster)
-	if err := wire.CheckMountFloor(c.router.Cluster(), level.Highest); err != nil {
+	if err := cmp.Or(wire.CheckMountFloor(c.router.Cluster(), level.Highest), c.router.CheckClientLevel(ctx)); err != nil {
 		return err
 	}
 	c.era.Store(reply.Era)

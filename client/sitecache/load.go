@@ -20,6 +20,8 @@ type source struct {
 	version *pb.Version
 	reader  uint64 // The credential for which its permit was made.
 	size    int    // See pb.ReadCachedRequest.
+
+	blob *pb.BlobRequest // In place of those, for a blob or a pointer.
 }
 
 // keyOf returns the key of a whole version.
@@ -88,6 +90,9 @@ func (c *Cache) begin(from source, key diskcache.Key) *cache.Piece[diskcache.Key
 
 // load fetches the whole version even for one block, since other mounts will want the others.
 func (c *Cache) load(from source, key diskcache.Key) ([]byte, error) {
+	if from.blob != nil {
+		return c.loadBlob(from.blob, key)
+	}
 	if data, found := c.disk.Get(c.ctx, key); found {
 		return data, nil
 	}

@@ -2,8 +2,9 @@
 // version once, by a client's own code for reading from the stores, and keeps it on a local disk.
 //
 // A version never changes, so nothing here goes stale, and a crash costs only fetches. A cache has no
-// session, no metadata and no place in the cluster map. It reads only with the permits of the mounts that
-// call it, and checks every caller's permit, also for a version that it has. journal/site-cache.md has the reasons.
+// session and no place in the cluster map. It reads only with the permits of the mounts that
+// call it, and checks every caller's permit, also for a version that it has. It also passes on
+// the metadata of tasks' snapshots, which is sealed, and which it can neither read nor forge (blobs.go). journal/site-cache.md has the reasons.
 package sitecache
 
 import (
@@ -55,6 +56,7 @@ type Cache struct {
 	disk      *diskcache.Cache
 	memory    *cache.Cache[diskcache.Key, []byte]
 	checkKeys *cache.Cache[checkKeyName, warrant.CheckKey]
+	terms     wire.EditionTerms
 
 	loads, fetches          atomic.Int64 // Those that are under way.
 	window                  atomic.Int64

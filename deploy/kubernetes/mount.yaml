@@ -11,26 +11,21 @@ spec:
     metadata:
       labels: {app: realmfs-mount}
     spec:
-      hostPID: true # The mount must see its callers.
+      hostPID: true # Without it the mount refuses the other pods, whose processes it could not see.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       priorityClassName: system-node-critical
+      tolerations: [{operator: Exists}] # Render nodes are often tainted, and no taint may evict a mount that is in use.
       terminationGracePeriodSeconds: 60
       containers:
         - name: mount
-          image: realmfs:local # Any image with the static program in its PATH.
-          command: [realmfs, mount, /host/farm, "--metas=alpha:7100,beta:7100,gamma:7100,delta:7100,epsilon:7100", --credential=/etc/realmfs/render.pem, --keep-trying]
+          image: realmfs:local # Any image with the static program in its PATH. It needs no shell.
+          command: [realmfs, mount, /host/farm, --mkdir, "--metas=alpha:7100,beta:7100,gamma:7100,delta:7100,epsilon:7100", --credential=/etc/realmfs/render.pem, --keep-trying]
           securityContext: {privileged: true}
           volumeMounts:
             - {name: parent, mountPath: /host, mountPropagation: Bidirectional}
             - {name: sessions, mountPath: /dev/shm}
             - {name: credential, mountPath: /etc/realmfs, readOnly: true}
-      initContainers:
-        - name: mount-point
-          image: realmfs:local
-          command: [sh, -c, "mkdir /host/farm || true"] # A dead mount may be there, which realmfs clears away.
-          volumeMounts:
-            - {name: parent, mountPath: /host}
       volumes:
         - {name: parent, hostPath: {path: /var/lib/realmfs-mount, type: DirectoryOrCreate}}
         - {name: sessions, hostPath: {path: /dev/shm}}

@@ -38,7 +38,12 @@ contents:
   - {src: README.md, dst: /usr/share/doc/realmfs/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/realmfs/CHANGELOG.md}
   - {src: docs, dst: /usr/share/doc/realmfs/docs, type: tree}
+  - {src: journal, dst: /usr/share/doc/realmfs/journal, type: tree}
+  - {src: CONTRIBUTING.md, dst: /usr/share/doc/realmfs/CONTRIBUTING.md}
   - {src: deploy/restic/*, dst: /usr/share/realmfs/}
+  - {src: deploy/flamenco/*, dst: /usr/share/realmfs/}
+  - {src: deploy/opencue/*, dst: /usr/share/realmfs/}
+  - {src: deploy/deadline/*, dst: /usr/share/realmfs/}
   - {src: LICENSE, dst: /usr/share/doc/realmfs/LICENSE}
   - {src: "${BUILT}/bash", dst: /usr/share/bash-completion/completions/realmfs, expand: true}
   - {src: "${BUILT}/fish", dst: /usr/share/fish/vendor_completions.d/realmfs.fish, expand: true}

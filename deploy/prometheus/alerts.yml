@@ -1,10 +1,10 @@
 # docs/monitoring.md says what to do about each. They expect every node to be scraped
-# under the job "realmfs", with the label kind: meta, store, mount or mirror.
+# under the job "realmfs", with the label kind: meta, store, mount or mirror, and the label cluster.
 groups:
   - name: realmfs
     rules:
       - alert: RealmfsNoLeader
-        expr: max by (group) (realmfs_group_leader) == 0
+        expr: max by (cluster, group) (realmfs_group_leader) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -19,7 +19,7 @@ groups:
 
       # From the timeline, which also knows of a store that runs but is cut off.
       - alert: RealmfsStoreDown
-        expr: max by (address) (realmfs_cluster_store_down) == 1
+        expr: max by (cluster, address) (realmfs_cluster_store_down) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -33,7 +33,7 @@ groups:
 
       # The shipped timer has then failed twice. A cluster that has no backup reports the time 0.
       - alert: RealmfsBackupIsOld
-        expr: time() - max(realmfs_cluster_last_backup_timestamp_seconds) > 13 * 3600
+        expr: time() - max by (cluster) (realmfs_cluster_last_backup_timestamp_seconds) > 13 * 3600
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -62,11 +62,11 @@ groups:
 
       # Under load a few copies are always a moment late.
       - alert: RealmfsRepairIsSlow
-        expr: min_over_time(realmfs_store_missing_copies[30m]) > 0
+        expr: realmfs_store_missing_copies > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Store {{ $labels.instance }} has lacked at least {{ $value }} copies for half an hour."
+          summary: "Store {{ $labels.instance }} has lacked copies for half an hour, and now lacks {{ $value }}."
 
       - alert: RealmfsDiskDamaged
         expr: increase(realmfs_store_damaged_copies_total[1h]) > 0 or realmfs_meta_disk_damaged == 1
@@ -81,7 +81,7 @@ groups:
           summary: "Meta {{ $labels.instance }} has other records of group {{ $labels.group }} than its peers. 'realmfs status' says what to do."
 
       - alert: RealmfsSpaceIsLow
-        expr: sum(realmfs_store_free_bytes) / sum(realmfs_store_capacity_bytes) < 0.15
+        expr: sum by (cluster) (realmfs_store_free_bytes) / sum by (cluster) (realmfs_store_capacity_bytes) < 0.15
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -102,21 +102,21 @@ groups:
           summary: "The disk of meta {{ $labels.instance }} is nearly full."
 
       - alert: RealmfsSavesAreSlow
-        expr: max(realmfs_cluster_save_p99_seconds) > 1
+        expr: max by (cluster) (realmfs_cluster_save_p99_seconds) > 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The slowest 1% of saves take over {{ $value | humanizeDuration }}."
 
       - alert: RealmfsClientStuck
-        expr: max(realmfs_cluster_stuck_clients) > 0
+        expr: max by (cluster) (realmfs_cluster_stuck_clients) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} clients have lost writes, and refuse changes."
 
       - alert: RealmfsCredentialExpires
-        expr: min(realmfs_cluster_credential_expiry_seconds) < 7 * 86400
+        expr: min by (cluster) (realmfs_cluster_credential_expiry_seconds) < 7 * 86400
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -10,4 +10,9 @@ rule_files:
 scrape_configs:
   - job_name: realmfs
     file_sd_configs:
-      - files: [targets.json]
+      - files: [targets*.json]
+    # Give each cluster a file, such as targets-mirror.json. The alerts tell clusters apart by this label.
+    relabel_configs:
+      - source_labels: [cluster, __meta_filepath]
+        regex: ';(?:.*/)?(.*)\.json'
+        target_label: cluster

@@ -44,10 +44,10 @@ func (f File) Allows(uid uint32, groups []uint32, want uint32) bool {
 	return everyGroup && grants(f.Mode)
 }
 
-// NamesOthersThan reports whether the list has an entry for another user or another group.
-func (l List) NamesOthersThan(uid, gid uint32) bool {
+// HidesIDs reports whether the list names somebody who had no number in the user namespace of its reader.
+func (l List) HidesIDs() bool {
 	for e := range l.entries() {
-		if e.Tag == User && e.ID != uid || e.Tag == Group && e.ID != gid {
+		if (e.Tag == User || e.Tag == Group) && e.ID == noID {
 			return true
 		}
 	}
@@ -86,6 +86,9 @@ func (f File) AllowsKnown(uid uint32, groups []uint32, want uint32) bool {
 
 // AllowsAll reports whether every user has some permissions.
 func (f File) AllowsAll(want uint32) bool {
+	if f.List == "" {
+		return f.Mode&(want*0o111) == want*0o111
+	}
 	isBarred := func(e Entry) bool { return e.Tag == User && !f.Allows(e.ID, nil, want) }
 	return f.Allows(f.UID, nil, want) && f.Allows(noID, nil, want) && !slices.ContainsFunc(slices.Collect(f.List.entries()), isBarred)
 }

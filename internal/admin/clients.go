@@ -37,7 +37,20 @@ type Client struct {
 	resets uint64 // How many a stuck client has carried out.
 }
 
-// Clients lists the live sessions and the stuck clients, oldest first.
+// ErrIncomplete comes with a list of clients from which some stuck ones are missing.
+var ErrIncomplete = errors.New("the list of stuck clients is incomplete")
+
+func incomplete(overflowing []*pb.Holder) error {
+	var failures []error
+	for _, holder := range overflowing {
+		failures = append(failures, fmt.Errorf("%w: the credential %q (serial %s) reports more than the list can hold. "+
+			"Run 'realmfs clients reset MOUNTPOINT' on its machines, and revoke it if one of them is hostile",
+			ErrIncomplete, holder.Name, credential.FormatSerial(holder.Serial)))
+	}
+	return errors.Join(failures...)
+}
+
+// Clients lists the live sessions and the stuck clients, oldest first. With ErrIncomplete it returns those that it has.
 func Clients(ctx context.Context, network wire.Network, metas []string) ([]Client, error) {
 	router, err := connect(ctx, network, metas)
 	if err != nil {
@@ -48,12 +61,14 @@ func Clients(ctx context.Context, network wire.Network, metas []string) ([]Clien
 
 func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
 	var states []*pb.SessionsReply_State
+	var missing error
 	for request, more := (&pb.SessionsRequest{}), true; more; more = request.After != 0 {
 		page, err := ask(ctx, router, wire.Sessions, realm.Timeline, request)
 		if err != nil {
 			return nil, err
 		}
 		states, request.After = append(states, page.Sessions...), page.Resume
+		missing = cmp.Or(missing, incomplete(page.Overflowing))
 	}
 	list := []Client{}
 	for _, state := range states {
@@ -69,14 +84,14 @@ func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
 		list = append(list, client)
 	}
 	slices.SortFunc(list, func(a, b Client) int { return cmp.Compare(a.Session, b.Session) })
-	return list, nil
+	return list, missing
 }
 
 // Fence ends a session now: its leases end, and what it has not committed is lost.
 // Once it has succeeded, no shard accepts another commit of that session.
 func Fence(ctx context.Context, network wire.Network, metas []string, session uint64) (Client, error) {
 	router, client, err := find(ctx, network, metas, session)
-	if err == nil {
+	if router != nil {
 		request := &pb.EndSessionRequest{Session: session, Reason: "an operator fenced it", AwaitShards: true}
 		if _, err = ask(ctx, router, wire.EndSession, realm.Timeline, request); wire.Passing(err) {
 			err = fmt.Errorf("some shard may not have heard of the fence yet: %w", err)
@@ -89,11 +104,8 @@ func Fence(ctx context.Context, network wire.Network, metas []string, session ui
 // to hear that its writes or locks were lost. It succeeds once the client has confirmed that.
 func Reset(ctx context.Context, network wire.Network, metas []string, session uint64) (Client, error) {
 	router, client, err := find(ctx, network, metas, session)
-	if err != nil {
-		return client, err
-	}
 	if !client.Stuck {
-		return client, fmt.Errorf("session %d is not stuck, so there is nothing to reset", session)
+		return client, cmp.Or(err, fmt.Errorf("session %d is not stuck, so there is nothing to reset", session))
 	}
 	return client, reset(ctx, router, client)
 }
@@ -114,9 +126,9 @@ func ResetAll(ctx context.Context, network wire.Network, metas []string) ([]Clie
 	if err != nil {
 		return nil, err
 	}
-	stuck, err := clients(ctx, router)
-	if err != nil {
-		return nil, err
+	stuck, missing := clients(ctx, router)
+	if stuck == nil {
+		return nil, missing
 	}
 	stuck = slices.DeleteFunc(stuck, func(client Client) bool { return !client.Stuck })
 	var resetting errgroup.Group
@@ -135,21 +147,19 @@ func ResetAll(ctx context.Context, network wire.Network, metas []string) ([]Clie
 			done = append(done, client)
 		}
 	}
-	return done, errors.Join(failures...)
+	return done, errors.Join(append(failures, missing)...)
 }
 
+// find returns a router if it has found the session. It may then return ErrIncomplete too.
 func find(ctx context.Context, network wire.Network, metas []string, session uint64) (*wire.Router, Client, error) {
 	router, err := connect(ctx, network, metas)
 	if err != nil {
 		return nil, Client{}, err
 	}
 	list, err := clients(ctx, router)
-	if err != nil {
-		return nil, Client{}, err
-	}
 	i := slices.IndexFunc(list, func(c Client) bool { return c.Session == session })
 	if i < 0 {
-		return nil, Client{}, fmt.Errorf("there is no session %d: 'realmfs clients list' shows those that there are", session)
+		return nil, Client{}, cmp.Or(err, fmt.Errorf("there is no session %d: 'realmfs clients list' shows those that there are", session))
 	}
-	return router, list[i], nil
+	return router, list[i], err
 }

@@ -32,6 +32,7 @@ const (
 	sourceless
 	copying
 	checking
+	unshared
 )
 
 // causes has the words for one store, and for several.
@@ -79,6 +80,11 @@ var causes = [...]struct{ one, several, response, advice string }{
 	untold:   {one: "has yet to be told by a shard what to hold", several: "have yet to be told by a shard what to hold"},
 	copying:  {one: "is fetching copies", several: "are fetching copies"},
 	checking: {one: "is checking its copies against the shards", several: "are checking their copies against the shards"},
+	unshared: {
+		"may have the only copies of data that a backup needs", "may have the only copies of data that a backup needs",
+		"the recovery has forgotten where that data belongs, and other stores copy it",
+		"wipe no store; if this lasts, add stores, or accept the recovery and make a new backup",
+	},
 }
 
 // Abridge lists the first few names, and counts the rest.
@@ -139,10 +145,30 @@ func (s *survey) explainStores(cluster *placement.Map) {
 	}
 	s.explainExposure(cluster)
 	s.explainDomains(cluster)
+	s.explainSpellings(cluster)
 	s.explainRoom(cluster)
 	s.explainSets(cluster)
 	s.explainSpares()
 	s.explainMoves(cluster)
+}
+
+// explainSpellings names the stores that an earlier release let join under another spelling of their failure domain.
+func (s *survey) explainSpellings(cluster *placement.Map) {
+	var misspelt []string
+	spellings := map[string]string{}
+	for _, store := range cluster.Present() {
+		key := placement.DomainKey(store.Domain)
+		if spellings[key] = cmp.Or(spellings[key], store.Domain); spellings[key] != store.Domain {
+			misspelt = append(misspelt, fmt.Sprintf("%s (%q for %q)", store.Address, store.Domain, spellings[key]))
+		}
+	}
+	if len(misspelt) > 0 {
+		s.Ill(Trouble{
+			What:     "some stores spell their failure domain otherwise than its first store: " + Abridge(misspelt),
+			Response: "they count as another domain, so one domain may hold several copies",
+			Advice:   "restart them, one at a time, once the metas run this release",
+		})
+	}
 }
 
 // explainDomains names the groups that the loss of one failure domain would cost more than it need.

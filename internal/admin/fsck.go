@@ -106,6 +106,7 @@ type finding struct {
 type fsck struct {
 	router    *wire.Router
 	quick     bool
+	onlyLost  bool // It reports no missing or needless copy of a version that some store has.
 	metaIsIll bool // checkMetas has reported a node.
 	restored  bool // The stores keep all that was written after a restored backup.
 	// groupHasStopped means that replicas are undecided, so that their records cannot be audited.
@@ -133,15 +134,9 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	if err != nil {
 		return nil, err
 	}
-	latest, err := ask(ctx, router, wire.Roster, realm.Timeline, &pb.Empty{})
+	f, err := newFsck(ctx, router, options.Quick)
 	if err != nil {
 		return nil, err
-	}
-	router.Learn(latest)
-	f := &fsck{
-		router: router, quick: options.Quick, givenUp: map[uint32]bool{}, stores: map[uint32]string{},
-		report: FsckReport{Problems: []string{}, LostFiles: []LostFile{}, Away: []string{}},
-		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
 	}
 	patience := cmp.Or(options.Patience, DefaultPatience)
 	// These come first: an audit that meets rot makes its node start afresh, and tells nobody.
@@ -156,22 +151,12 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	}
 	if left, err := awaitSpares(ctx, router); err != nil {
 		return nil, err
-	} else if left > 0 {
-		f.problem("the stores have yet to settle about %d coded pieces that no stripe names, so data that seems lost may not be", left)
+	} else if left.pieces > 0 {
+		f.problem("the stores have yet to settle about %d coded pieces that no stripe names, so data that seems lost may not be", left.pieces)
 	}
-	if err := f.firstPass(ctx); err != nil {
+	if err := f.checkCopies(ctx, patience); err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(patience)
-	for pause := 50 * time.Millisecond; len(f.suspects) > 0 && time.Now().Before(deadline); pause = min(2*pause, time.Second) {
-		if err := cmp.Or(wire.Sleep(ctx, pause), f.recheck(ctx)); err != nil {
-			return nil, err
-		}
-	}
-	if err := f.acquitRebuildable(ctx); err != nil {
-		return nil, err
-	}
-	f.convict()
 	if err := f.checkMargins(ctx, patience); err != nil {
 		return nil, err
 	}
@@ -180,6 +165,50 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	}
 	f.report.Clean = len(f.report.Problems) == 0
 	return &f.report, nil
+}
+
+func newFsck(ctx context.Context, router *wire.Router, quick bool) (*fsck, error) {
+	latest, err := ask(ctx, router, wire.Roster, realm.Timeline, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	router.Learn(latest)
+	return &fsck{
+		router: router, quick: quick, givenUp: map[uint32]bool{}, stores: map[uint32]string{},
+		report: FsckReport{Problems: []string{}, LostFiles: []LostFile{}, Away: []string{}},
+		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
+	}, nil
+}
+
+// checkCopies compares what the shards name with what the stores hold, and reports the differences that last.
+func (f *fsck) checkCopies(ctx context.Context, patience time.Duration) error {
+	if err := f.firstPass(ctx); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(patience)
+	for pause := 50 * time.Millisecond; f.hasDoubts() && time.Now().Before(deadline); pause = min(2*pause, time.Second) {
+		if err := cmp.Or(wire.Sleep(ctx, pause), f.recheck(ctx)); err != nil {
+			return err
+		}
+	}
+	if err := f.acquitRebuildable(ctx); err != nil {
+		return err
+	}
+	f.convict()
+	return nil
+}
+
+// hasDoubts reports whether another look could change the answer. A pending recovery keeps needless copies for good,
+// and with onlyLost they matter only as places where a version may be.
+func (f *fsck) hasDoubts() bool {
+	for _, suspects := range f.suspects {
+		for suspect := range suspects {
+			if suspect.flaw == lost || !f.onlyLost {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (f *fsck) firstPass(ctx context.Context) error {
@@ -500,6 +529,9 @@ func (f *fsck) suspect(found []finding) {
 		for _, one := range found {
 			if one.flaw == leaked && f.restored {
 				f.report.AfterBackup++
+				continue
+			}
+			if one.flaw == missing && f.onlyLost {
 				continue
 			}
 			if f.suspects[one.version.group] == nil {

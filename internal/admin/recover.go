@@ -177,19 +177,17 @@ func stoppedTrouble(job RestoreReport) Trouble {
 	}
 }
 
+// AcceptOptions tunes AcceptRecovery.
+type AcceptOptions struct {
+	// KeepBackups has the stores wait for the next backup, unless the new era has one. Otherwise the earlier ones expire at once.
+	KeepBackups bool
+	// MissingData leaves out the check that the stores have all that the shards name.
+	MissingData bool
+}
+
 // AcceptRecovery lets the stores delete again, and with that gives up the data of
 // whatever the latest recovery has lost. It returns once the data of forgotten stripes is redundant again.
-// The backups from before it expire at once.
-func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (*RecoveryReport, error) {
-	return acceptRecovery(ctx, network, metas, false)
-}
-
-// AcceptRecoveryKeepingBackups has the stores wait for the next backup, unless the new era has one.
-func AcceptRecoveryKeepingBackups(ctx context.Context, network wire.Network, metas []string) (*RecoveryReport, error) {
-	return acceptRecovery(ctx, network, metas, true)
-}
-
-func acceptRecovery(ctx context.Context, network wire.Network, metas []string, keepBackups bool) (*RecoveryReport, error) {
+func AcceptRecovery(ctx context.Context, network wire.Network, metas []string, options AcceptOptions) (*RecoveryReport, error) {
 	router, err := connect(ctx, network, metas)
 	if err != nil {
 		return nil, err
@@ -206,15 +204,20 @@ func acceptRecovery(ctx context.Context, network wire.Network, metas []string, k
 	if err := awaitDecoding(ctx, router, status.Map); err != nil {
 		return nil, err
 	}
-	request := &pb.AcceptRecoveryRequest{Era: status.Recovery.Era, KeepBackups: keepBackups}
+	if status.Recovery.Pending && !status.Recovery.AwaitsBackup && !options.MissingData {
+		if err := checkData(ctx, router); err != nil {
+			return nil, err
+		}
+	}
+	request := &pb.AcceptRecoveryRequest{Era: status.Recovery.Era, KeepBackups: options.KeepBackups}
 	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, request)
 	if err != nil {
 		return nil, err
 	}
 	left, err := awaitSpares(ctx, router)
-	if left > 0 {
+	if left.pieces > 0 {
 		err = fmt.Errorf("the recovery is accepted, but about %d coded pieces may still be the only copies of their data: "+
-			"wipe and remove no store, see 'realmfs status', and then run this again", left)
+			"wipe and remove no store, see 'realmfs status', and then run this again", left.pieces)
 	}
 	return reportRecovery(accepted, status), err
 }

@@ -24,9 +24,11 @@ type StopVerdict struct {
 func (r *Report) SafeToStop(names []string) StopVerdict {
 	verdict := StopVerdict{Nodes: []string{}, Reasons: []string{}}
 	stopping, found := map[string]bool{}, map[string]bool{} // By address, and by name.
-	match := func(node, address string, aliases ...string) {
+	match := func(node, address, domain string, aliases ...string) {
 		for _, name := range names {
-			if slices.ContainsFunc(append(aliases, node, address), func(alias string) bool { return strings.EqualFold(alias, strings.TrimSpace(name)) }) {
+			isName := func(alias string) bool { return strings.EqualFold(alias, strings.TrimSpace(name)) }
+			inDomain := domain != "" && placement.DomainKey(domain) == placement.DomainKey(name)
+			if inDomain || slices.ContainsFunc(append(aliases, node, address), isName) {
 				stopping[address], found[name] = true, true
 			}
 		}
@@ -35,7 +37,7 @@ func (r *Report) SafeToStop(names []string) StopVerdict {
 		}
 	}
 	for _, meta := range r.Metas {
-		match(meta.Name, meta.Address)
+		match(meta.Name, meta.Address, "")
 	}
 	for _, store := range r.Stores {
 		match(store.Name, store.Address, store.Domain, strconv.Itoa(int(store.ID)))
@@ -159,7 +161,7 @@ func (r *risk) reasons(what string) []string {
 
 // holdsAll reports whether a store is known to have all of a group, though it may be busy with another.
 func (r StoreReport) holdsAll(group *pb.Group) bool {
-	return r.State != Silent && slices.Contains([]cause{well, outOfRoom, sourceless, copying, checking}, r.cause) &&
+	return r.State != Silent && slices.Contains([]cause{well, outOfRoom, sourceless, copying, checking, unshared}, r.cause) &&
 		r.status.GetMapPosition() >= group.Since &&
 		!slices.ContainsFunc(r.status.GetGroups(), func(g *pb.GroupStatus) bool { return g.Id == group.Id && g.Behind })
 }

@@ -18,17 +18,20 @@ import (
 // sparesPatience is how long the stores may make no progress with that.
 const sparesPatience = time.Minute
 
-// awaitSpares returns 0 once the stores that are up have finished, or else about how many pieces they are stuck with.
-func awaitSpares(ctx context.Context, router *wire.Router) (left uint64, _ error) {
+// spareCount is about what the stores that are up have left to do.
+type spareCount struct{ pieces, undecodedStripes uint64 }
+
+// awaitSpares returns nothing once the stores have finished, or else what they are stuck with.
+func awaitSpares(ctx context.Context, router *wire.Router) (left spareCount, _ error) {
 	for changed := time.Now(); time.Since(changed) < sparesPatience; {
 		count, err := countSpares(ctx, router)
-		if err != nil || count == 0 {
-			return 0, err
+		if err != nil || count == (spareCount{}) {
+			return spareCount{}, err
 		} else if count != left {
 			left, changed = count, time.Now()
 		}
 		if err := wire.Sleep(ctx, wire.HeartbeatEvery); err != nil {
-			return 0, err
+			return spareCount{}, err
 		}
 	}
 	return left, nil
@@ -37,11 +40,12 @@ func awaitSpares(ctx context.Context, router *wire.Router) (left uint64, _ error
 // awaitDecoding comes before a recovery is accepted, since the stores then let go of the parity of forgotten stripes.
 // It does not insist on the other spares, which stay, and may need the room that accepting frees.
 func awaitDecoding(ctx context.Context, router *wire.Router, cluster *pb.MapChange) error {
-	if _, err := awaitSpares(ctx, router); err != nil {
+	left, err := awaitSpares(ctx, router)
+	if err != nil {
 		return err
 	}
 	stores, statuses := askStores(ctx, router, cluster)
-	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s.GetUndecodedStripes() > 0 }) {
+	if left.undecodedStripes > 0 {
 		return errors.New("the recovery is not accepted, since some data has yet to be decoded from stripes that it has forgotten: " +
 			"start the stores that are down or remove them, or add stores if the cluster is full, and then run this again")
 	}
@@ -69,20 +73,24 @@ func askStores(ctx context.Context, router *wire.Router, cluster *pb.MapChange) 
 }
 
 // countSpares adds 1 for each store that may have some, and has yet to look.
-func countSpares(ctx context.Context, router *wire.Router) (count uint64, _ error) {
+func countSpares(ctx context.Context, router *wire.Router) (count spareCount, _ error) {
 	timeline, err := ask(ctx, router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
 	if err != nil || timeline.Recovery == nil {
-		return 0, err
+		return count, err
 	}
 	stores, statuses := askStores(ctx, router, timeline.Map)
 	// The map may have forgotten that anything was coded, so only the stores can tell.
 	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s != nil }) && !slices.ContainsFunc(statuses, hasPieces) {
-		return 0, nil
+		return count, nil
 	}
 	for i, status := range statuses {
-		count += status.GetUnsettledPieces()
-		if status.GetIncarnation() < timeline.Recovery.Era && (status != nil || !stores[i].Down) {
-			count++
+		count.pieces += status.GetUnsettledPieces()
+		count.undecodedStripes += status.GetUndecodedStripes()
+		if status == nil && !stores[i].Down {
+			count.pieces++
+		} else if status != nil && status.Incarnation < timeline.Recovery.Era {
+			count.pieces++
+			count.undecodedStripes++
 		}
 	}
 	return count, nil

@@ -92,6 +92,8 @@ type Report struct {
 
 	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.
 
+	KeptFiles []KeptFile `json:"kept_files,omitempty"` // For a credential that may list the clients.
+
 	Expiring []ExpiringCredential `json:"expiring_credentials,omitempty"`
 
 	Metas  []MetaReport  `json:"metas"`
@@ -520,6 +522,7 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 			continue
 		}
 		s.addCoding(a.reply.Coding)
+		s.noteRecalls(ctx, a.reply.Recalls)
 		s.TrimBacklog += a.reply.TrimBacklog
 		s.BackupBytes += a.reply.BackupBytes * placement.Replicas
 		s.Inodes += a.reply.Inodes

@@ -149,6 +149,8 @@ func storeBehind(store *pb.Store, status *pb.StoreStatus, required uint64) cause
 		return copying
 	case status.CaughtUp < max(required, store.GetIncarnation()):
 		return checking
+	case slices.ContainsFunc(status.Groups, (*pb.GroupStatus).GetUnshared):
+		return unshared
 	}
 	return well
 }

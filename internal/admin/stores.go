@@ -60,7 +60,9 @@ func SelectStores(ctx context.Context, network wire.Network, metas []string, sel
 			return nil, fmt.Errorf("the stores %v were all last seen at %s: name the one that you mean by its id", named, name)
 		}
 	}
-	if selection.Domain != "" && !add(func(store *pb.Store) bool { return store.Domain == selection.Domain }) {
+	if selection.Domain != "" && !add(func(store *pb.Store) bool {
+		return placement.DomainKey(store.Domain) == placement.DomainKey(selection.Domain)
+	}) {
 		return nil, fmt.Errorf("no store is in the domain %q: 'realmfs stores list' shows their domains", selection.Domain)
 	}
 	s.IDs = slices.Compact(slices.Sorted(slices.Values(s.IDs)))

@@ -64,7 +64,7 @@ interrupted can be repeated. Afterwards the stores delete nothing until
 	flags.StringVar(&f.credential, "credential", os.Getenv(credentialVariable), "with --data: "+credentialUsage)
 	flags.StringSliceVar(&f.stores, "stores", nil, "with --data: `HOST:PORT,...` of all the stores, if they have changed since the backup")
 	flags.BoolVar(&f.SetAside, "set-aside", false, "restore a node that still has metadata, which is moved aside")
-	flags.BoolVar(&f.AcceptMissingData, "accept-missing-data", false, "restore a backup that has expired or has lost stores; files whose data is gone give EIO")
+	flags.BoolVar(&f.AcceptMissingData, "accept-missing-data", false, "restore a backup that has expired; files whose data is gone give EIO")
 	flags.BoolVar(&f.yes, "yes", false, "do not ask")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON")
 	cmd.MarkFlagsMutuallyExclusive("dir", "data")
@@ -112,8 +112,6 @@ func (f *backupRestoreFlags) advise(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrExpired):
 		return fmt.Errorf("%w. Name another backup in --from, newer or older; only if all have expired, give --accept-missing-data", err)
-	case errors.Is(err, backup.ErrUnrepaired):
-		return fmt.Errorf("%w. Start the stores that are down, or name a newer backup in --from; otherwise give --accept-missing-data, and run 'realmfs fsck' afterwards", err)
 	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w. If every crew has some node left, 'realmfs force-recovery' loses less; otherwise give --set-aside", err)
 	case errors.Is(err, backup.ErrFewStores) && f.data != "":
@@ -139,12 +137,12 @@ func (f *backupRestoreFlags) findLocal(context.Context) error {
 	if len(f.Nodes) == 0 {
 		return fmt.Errorf("cannot restore %s: %w, whose meta nodes are %v", f.Path, backup.ErrForeign, f.Manifest.Roster.Metas)
 	}
-	f.Notes, f.ByAddress = backup.Notes{}, backup.Notes{}
+	f.Notes = backup.Notes{}
 	for _, node := range cluster.Nodes(local.Store) {
 		note, err := store.ReadNote(vfs.Default, cluster.DataDir(node))
 		switch {
 		case err == nil && note.Cluster != 0:
-			f.Notes[node.String()], f.ByAddress[cluster.Address(node)] = note, note
+			f.Notes[node.String()] = note
 		case slices.Contains(f.Manifest.Stores, cluster.Address(node)): // Others had been removed.
 			f.Notes[node.String()] = nil
 		}
@@ -172,7 +170,6 @@ func (f *backupRestoreFlags) findNode(ctx context.Context) error {
 	}
 	f.Nodes = []backup.Node{{Address: f.advertise, Files: vfs.Default, Dir: f.data}}
 	f.Notes = backup.AskStores(ctx, network, f.stores)
-	f.AskHolders(ctx, network)
 	return nil
 }
 

@@ -182,6 +182,7 @@ func registerJob(f *pflag.FlagSet, job *bench.Job) {
 	f.IntVar(&job.SearchPath, "search-path", job.SearchPath, "directories in which a task looks for them")
 	f.IntVar(&job.Textures, "textures", job.Textures, "textures that a task reads")
 	f.IntVar(&job.Plates, "plates", job.Plates, "frames that a task lists")
+	f.IntVar(&job.Catalog, "catalog", job.Catalog, "more files in the job's tree, of which a task opens 260")
 	f.Var((*byteCount)(&job.FileSize), "task-size", "size of each file that a task reads or saves")
 }
 

@@ -58,6 +58,7 @@ func (f *cacheFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer network.Close()
+	network.OwnUserOnly = !f.insecure
 	if err := cmp.Or(network.CheckRole(credential.Cache), makeAbsolute(&f.config.Dir)); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -53,12 +54,12 @@ no leader it fails after 10 seconds, though the other shards have carried out th
 
 func (f *clientsFlags) list(cmd *cobra.Command) error {
 	return f.target.run(func(network wire.Network, metas []string) error {
-		clients, err := admin.Clients(cmd.Context(), network, metas)
-		if err != nil {
-			return err
+		clients, missing := admin.Clients(cmd.Context(), network, metas)
+		if missing != nil && !errors.Is(missing, admin.ErrIncomplete) {
+			return missing
 		}
 		if f.json {
-			return printJSON(cmd, clients)
+			return errors.Join(printJSON(cmd, clients), missing)
 		}
 		say, flush := newTable(cmd.OutOrStdout())
 		say("SESSION\tSTATE\tSINCE\tCREDENTIAL\tCLIENT\tRELEASE\tLEVEL")
@@ -80,7 +81,7 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 				cmd.Printf("Session %d is stuck: %s.\n", client.Session, harmless(holdUp))
 			}
 		}
-		return nil
+		return missing
 	})
 }
 

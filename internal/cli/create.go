@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -17,11 +16,14 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
+	"github.com/realmfs/realmfs/internal/take"
 )
 
 const (
 	// minPause is the least time between two looks at a tree that is not yet complete.
 	minPause = 100 * time.Millisecond
+	// takePause is the same for one that lacks only a safe take.
+	takePause = time.Second
 	// remindEvery is how often a waiting command may say what it waits for.
 	remindEvery = 10 * time.Second
 	// temporaryFor is how long a closed file of an unknown format may pass for a temporary one.
@@ -40,7 +42,7 @@ type creation struct {
 	unchecked    uncheckedFiles
 }
 
-// uncheckedFiles is all that kept the latest looks at a tree from calling it safe.
+// uncheckedFiles is all that kept the latest looks at a tree from calling it complete.
 type uncheckedFiles struct {
 	lines []string
 	since time.Time
@@ -70,14 +72,16 @@ With --flush it also holds what reachable clients had written and not confirmed.
 The wait for them begins again if the timeline changes its leader meanwhile.
 
 It then takes a short look at the names, and warns of frames that are missing, empty or
-still being written. Only 'realmfs snapshot frames' tells whether it is safe to review.
+still being written. Only 'realmfs snapshot frames' tells whether it is complete.
 
-With --when-complete it first waits until the directory is safe to review, which takes
+With --when-complete it first waits until the directory is complete, which takes
 a frame range. It then checks the snapshot itself, before that gets its name. If a frame
-was touched in between, it waits again. The exit code is 0 only for a safe snapshot.
+was touched in between, it waits again. The exit code is 0 only for a complete snapshot.
+Any takes in it must be safe too. For one take, use 'realmfs take wait' instead.
 
-It waits for a second take to reach every frame, unless you give --mixed. Until that take
-has written its first frame, the old one is complete: give --since to wait for the new one.`,
+It fails at once if a frame has been written again, unless you give --mixed: realmfs cannot
+tell a retry from another take. To wait for a new render of existing frames, give --since.
+Every frame must then be newer than that snapshot or time, and may have replaced older ones.`,
 		Example: `  realmfs snapshot create shots/010 before-review
   realmfs snapshot create shots/010 --flush 2s
   realmfs snapshot create shots/010 dailies --when-complete --timeout 2h
@@ -138,13 +142,16 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 	if c.options, err = c.review.options(c.dir); err != nil {
 		return client.Snapshot{}, err
 	}
+	if c.review.since != nil && c.options.SinceSnapshot == 0 {
+		cmd.PrintErrln("Frames must be newer than", c.options.Since.Format(frames.TimeLayout))
+	}
 	ctx := cmd.Context()
 	if c.timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, c.timeout, fmt.Errorf("the timeout of %v has passed", c.timeout))
 		defer cancel()
 	}
-	lacking := "an answer from the cluster"
+	var lacking string
 	var reminded time.Time
 	for ctx.Err() == nil {
 		began := time.Now()
@@ -153,15 +160,19 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 		pause := max(minPause, 3*time.Since(began))
 		if err == nil && report.Ready {
 			var snapshot client.Snapshot
-			snapshot, report, err = c.takeIfSafe()
-			if !errors.Is(err, errChanging) && (err != nil || report.Ready) {
-				return snapshot, err
+			snapshot, report, err = c.takeIfComplete(cmd)
+			if err == nil && report.Ready {
+				return snapshot, nil
+			} else if errors.Is(err, errUnsafeTake) { // That look has read every frame.
+				pause = max(takePause, 3*time.Since(began))
 			}
 		}
 		switch {
-		case ctx.Err() != nil || errors.Is(err, errChanging):
-		case err != nil:
+		case errors.Is(err, errChanging), ctx.Err() != nil && !errors.Is(err, errUnsafeTake):
+		case err != nil && !errors.Is(err, errUnsafeTake):
 			return client.Snapshot{}, err
+		case report.Verdict == frames.Mixed:
+			return client.Snapshot{}, writtenAgain(report)
 		default:
 			lacking = describeLack(report)
 			if time.Since(reminded) > remindEvery {
@@ -175,8 +186,15 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 		case <-ctx.Done():
 		}
 	}
-	return client.Snapshot{}, fmt.Errorf("%s, and it was still waiting for %s", context.Cause(ctx).Error(), lacking)
+	err = fmt.Errorf("%s, and it was still waiting for %s", context.Cause(ctx).Error(), cmp.Or(lacking, "an answer from the cluster"))
+	if lacking != "" && cmd.Context().Err() == nil {
+		err = verdict{err}
+	}
+	return client.Snapshot{}, err
 }
+
+// errUnsafeTake comes with a report that is ready.
+var errUnsafeTake = errors.New("a take is not safe")
 
 // errChanging means that something was removed from the live tree during a look at it, or that a draft has gone.
 var errChanging = errors.New("the tree is changing")
@@ -221,9 +239,11 @@ func (c *creation) look() (*frames.Report, error) {
 	case err != nil:
 		return nil, err
 	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.options.Range == nil:
-		return nil, errUnknownRange
+		return nil, verdict{errUnknownRange}
 	case report.Obstacle() != "", c.unchecked.lasts(report, time.Now()):
 		return nil, cannotCheck(report)
+	case !c.options.Mixed && report.StaysMixed():
+		return nil, writtenAgain(report)
 	}
 	return report, nil
 }
@@ -242,9 +262,9 @@ func (c *creation) checkName() error {
 	return nil
 }
 
-// takeIfSafe takes a snapshot, and keeps it only if it is safe to review. The timeout
+// takeIfComplete takes a snapshot, and keeps it only if it is complete. The timeout
 // does not stop it, since that would leave an unchecked snapshot.
-func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
+func (c *creation) takeIfComplete(cmd *cobra.Command) (client.Snapshot, *frames.Report, error) {
 	draft, err := control.OpenDraft(c.dir, c.nameNow(), c.flush)
 	if err != nil {
 		return client.Snapshot{}, nil, err
@@ -252,34 +272,28 @@ func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 	defer draft.Close()
 	report, err := control.Survey(c.dir, draft.Snapshot, c.options)
 	if err == nil && report.Ready {
-		err = draft.Keep()
+		var unsafe *take.Review
+		if unsafe, _, err = findUnsafeShot(cmd, c.dir, draft.Snapshot, report); unsafe != nil {
+			err = errUnsafeTake
+		} else if err == nil {
+			err = draft.Keep()
+		}
 	}
-	snapshot := draft.Snapshot
-	if snapshot.Draft && (errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE)) {
-		return snapshot, nil, errChanging
-	} else if snapshot.Draft || err == nil && report.Ready {
-		return snapshot, report, err
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
+		return draft.Snapshot, nil, errChanging
 	}
-	if err := control.DeleteSnapshot(c.dir, snapshot); err != nil && !errors.Is(err, syscall.ENOENT) {
-		return snapshot, nil, fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
-			snapshot.Name, explainSnapshotError(err).Error())
-	}
-	return snapshot, report, err
+	return draft.Snapshot, report, err
 }
 
 func describeLack(report *frames.Report) string {
-	faults := slices.Concat(report.Faults(), report.Mixtures(), report.Unchecked)
-	if len(faults) == 0 {
+	faults := slices.Concat(report.Faults(), report.Unchecked)
+	switch {
+	case report.Ready:
+		return "the takes to be safe (see 'realmfs take status')"
+	case len(faults) == 0:
 		return "the first frame"
+	case len(report.Emptied) > 0:
+		return abridgeLines(faults) + " (" + emptiedAdvice + ")"
 	}
-	if rest := len(faults) - maxWarnings; rest > 0 {
-		faults = append(faults[:maxWarnings], count(rest, "more sequence"))
-	}
-	lack := printable(strings.Join(faults, " and "))
-	if report.Verdict == frames.Mixed {
-		return lack + " (" + mixedAdvice + ")"
-	} else if len(report.Emptied) > 0 {
-		return lack + " (" + emptiedAdvice + ")"
-	}
-	return lack
+	return abridgeLines(faults)
 }

@@ -162,6 +162,9 @@ func (f *credentialFlags) issue(cmd *cobra.Command, grant credential.Grant, file
 			return resolveSubtrees(cmd.Context(), client.Config{Network: network, Metas: metas, Name: "credential issue"}, authority, &grant)
 		})
 	}
+	if err == nil {
+		err = grant.CheckRenewable()
+	}
 	if err != nil {
 		return err
 	}

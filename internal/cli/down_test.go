@@ -12,7 +12,6 @@ import (
 
 func TestDownRefusesADirectoryThatOthersCanChange(t *testing.T) {
 	dir := t.TempDir()
-	t.Setenv("TMPDIR", t.TempDir()) // Where the ports are claimed.
 	_, err := local.Prepare(local.Options{Dir: dir})
 	if err := errors.Join(err, os.Chmod(dir, 0o777)); err != nil {
 		t.Fatal(err)

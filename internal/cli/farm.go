@@ -42,6 +42,7 @@ func (f *planFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.plan.Root, "root", "", "a new `DIR` in the file system to work in (default: /farm/START)")
 	f.plan.Size = 16 << 10
 	flags.Var((*byteCount)(&f.plan.Size), "size", "of a frame, and of an asset")
+	flags.Var((*byteCount)(&f.plan.Chunk), "chunk", "write frames in pieces of this size, as renderers do (default: at one stroke)")
 	flags.IntVar(&f.plan.Lanes, "lanes", 4, "how many saves a client may have under way")
 	flags.StringSliceVar(&f.plan.Mix, "mix", []string{"new", "new", "new", "rename", "rename", "rewrite", "patch"},
 		"the `WAYS` to save, each as likely as the next, of "+farm.Ways)

@@ -15,11 +15,12 @@ import (
 )
 
 const (
-	mixedAdvice   = "give --mixed if that is on purpose"
+	mixedAdvice = "realmfs cannot tell a retry from another take: give --since with the job's start, " +
+		"give --mixed to accept them, or declare the job with 'realmfs take begin'"
 	emptiedAdvice = "name a pass that was removed on purpose with --ignore or 'realmfs snapshot ignore'"
 )
 
-// reviewFlags say what is safe to review, for snapshot frames and snapshot create.
+// reviewFlags say what is complete, for snapshot frames and snapshot create.
 type reviewFlags struct {
 	wanted *frames.Set
 	since  *string
@@ -34,11 +35,11 @@ func (f *reviewFlags) addTo(flags *pflag.FlagSet, prefix string) {
 		f.wanted, err = frames.ParseSet(text)
 		return err
 	})
-	flags.Func("since", prefix+"every frame must be newer than this `SNAPSHOT|TIME`", func(text string) error {
+	flags.Func("since", prefix+"every frame must be newer than this `SNAPSHOT|TIME`, and may have replaced older ones", func(text string) error {
 		f.since = &text
 		return nil
 	})
-	flags.BoolVar(&f.mixed, "mixed", false, prefix+"accept a sequence of which only some frames have been written again")
+	flags.BoolVar(&f.mixed, "mixed", false, prefix+"accept frames that have been written again, which may be of several takes")
 	flags.Func("ignore", prefix+"leave out what matches this `PATTERN`; may be repeated", addPatternsTo(&f.ignore))
 	flags.Func("trust", prefix+"take closed files that match this `PATTERN` for whole, if their format cannot be checked; may be repeated", addPatternsTo(&f.trust))
 }
@@ -68,49 +69,73 @@ func (f *reviewFlags) options(dir string) (frames.Options, error) {
 			return options, err
 		}
 	}
-	if options.Since = parseMoment(*f.since, time.Now()); options.Since.IsZero() {
-		return options, fmt.Errorf("--since %q is neither one of its snapshots nor a time such as '2027-01-04 18:00', 18:00 or 2h", *f.since)
+	var err error
+	if options.Since, err = parseMoment(*f.since, time.Now()); err != nil {
+		return options, fmt.Errorf("--since %q %w", *f.since, err)
 	}
 	return options, nil
 }
 
-// parseMoment reads a date, a date and a time, the latest past time of day, a duration before now,
-// or @ and seconds since 1970. Without a zone it takes that of now. It returns zero for anything else.
-func parseMoment(text string, now time.Time) time.Time {
+// maxClockAge is how long ago a time of day may be. An older one comes again within 8 hours, which may be what was meant.
+const maxClockAge = 16 * time.Hour
+
+var errNoMoment = errors.New("is neither one of its snapshots nor a time such as '2027-01-04 18:00', 18:00 or 2h")
+
+// parseMoment reads a date, a date and a time, a recent time of day, a duration before now,
+// or @ and seconds since 1970. Without a zone it takes that of now.
+func parseMoment(text string, now time.Time) (time.Time, error) {
 	text = strings.TrimSpace(text)
 	if ago, err := time.ParseDuration(strings.ToLower(text)); err == nil && ago > 0 {
-		return now.Add(-ago)
+		return now.Add(-ago), nil
 	}
 	if seconds, found := strings.CutPrefix(text, "@"); found {
-		if _, err := strconv.ParseFloat(seconds, 64); err != nil {
-			return time.Time{}
-		} else if elapsed, err := time.ParseDuration(seconds + "s"); err == nil {
-			return time.Unix(0, 0).Add(elapsed)
+		_, notNumber := strconv.ParseFloat(seconds, 64)
+		elapsed, err := time.ParseDuration(seconds + "s")
+		if notNumber != nil || err != nil {
+			return time.Time{}, errNoMoment
 		}
+		return time.Unix(0, 0).Add(elapsed), nil
 	}
 	text = strings.ReplaceAll(strings.Replace(strings.ToUpper(text), " ", "T", 1), " ", "")
-	for _, clock := range []string{time.TimeOnly, "15:04"} {
-		for _, zone := range []string{"", "Z07:00", "Z0700"} {
-			parse := func(text string) (time.Time, error) {
-				moment, err := time.ParseInLocation(time.DateOnly+"T"+clock+zone, text, now.Location())
-				if zone == "" {
-					moment = latestLike(moment, now)
-				}
-				return moment, err
-			}
-			if moment, err := parse(text); err == nil {
-				return moment
-			}
-			if moment, err := parse(now.Format(time.DateOnly) + "T" + text); err == nil {
-				if moment.After(now) {
-					moment, _ = parse(now.AddDate(0, 0, -1).Format(time.DateOnly) + "T" + text)
-				}
-				return moment
-			}
+	if moment, ok := parseDateTime(text, now); ok {
+		return moment, nil
+	}
+	if day, err := time.ParseInLocation(time.DateOnly, text, now.Location()); err == nil {
+		return day, nil
+	}
+	return parseClock(text, now)
+}
+
+// parseClock reads a time of day. In another zone, its latest occurrence may have tomorrow's date.
+func parseClock(text string, now time.Time) (time.Time, error) {
+	for days := 2; days >= -2; days-- {
+		moment, ok := parseDateTime(now.AddDate(0, 0, days).Format(time.DateOnly)+"T"+strings.Replace(text, "T", "", 1), now)
+		switch {
+		case !ok || moment.After(now):
+		case now.Sub(moment) > maxClockAge:
+			return time.Time{}, fmt.Errorf("may be past or still to come: give '%s' or '%s'",
+				moment.Format(frames.TimeLayout), moment.AddDate(0, 0, 1).Format(frames.TimeLayout))
+		default:
+			return moment, nil
 		}
 	}
-	day, _ := time.ParseInLocation(time.DateOnly, text, now.Location()) // It is zero on failure.
-	return day
+	return time.Time{}, errNoMoment
+}
+
+func parseDateTime(text string, now time.Time) (time.Time, bool) {
+	for _, clock := range []string{time.TimeOnly, "15:04"} {
+		for _, zone := range []string{"", "Z07:00", "Z0700"} {
+			moment, err := time.ParseInLocation(time.DateOnly+"T"+clock+zone, text, now.Location())
+			if err != nil {
+				continue
+			}
+			if zone == "" {
+				moment = latestLike(moment, now)
+			}
+			return moment, true
+		}
+	}
+	return time.Time{}, false
 }
 
 // latestLike returns the last time until now at which clocks showed what they do at a moment, or

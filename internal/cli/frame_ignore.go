@@ -16,7 +16,7 @@ func newSnapshotIgnore(asJSON *bool) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ignore PATH [PATTERN...]",
 		Short: "Declare or show the names that the check of frames leaves out",
-		Long: `Declare which files and directories under PATH do not count for "safe to review", or
+		Long: `Declare which files and directories under PATH do not count for "complete", or
 show the patterns that apply to it. The new patterns replace the old ones.
 
 A pattern is matched against the end of each path, as a shell would, and # stands for a

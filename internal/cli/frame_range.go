@@ -17,8 +17,8 @@ func newSnapshotRange(asJSON *bool) *cobra.Command {
 	return &cobra.Command{
 		Use:   "range PATH [FRAMES | inherit | ignore]",
 		Short: "Declare or show the frames that a shot must have",
-		Long: `Declare the frames that every sequence in a directory must have before it is safe to
-review, or show the range that applies to the directory.
+		Long: `Declare the frames that every sequence in a directory must have before it is
+complete, or show the range that applies to the directory.
 
 FRAMES is a range such as 1001-1096, one with a step such as 1001-1099x2, or a list such
 as 1,5,10-20. Frames may be negative.

@@ -15,6 +15,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
+	"github.com/realmfs/realmfs/internal/take"
 )
 
 // The look that create takes at a new snapshot ends after glanceTime, unless it has
@@ -32,69 +33,91 @@ func cannotCheck(report *frames.Report) error {
 	if report.MayTrust() {
 		advice = "--trust PATTERN accepts it without a check, and " + advice
 	}
-	return fmt.Errorf("not all of it can be checked (%s); %s", printable(cmp.Or(report.Obstacle(), report.Unchecked[0])), advice)
+	return verdict{fmt.Errorf("not all of it can be checked (%s); %s", printable(cmp.Or(report.Obstacle(), report.Unchecked[0])), advice)}
+}
+
+func writtenAgain(report *frames.Report) error {
+	return verdict{fmt.Errorf("frames may be of several takes (%s); %s", abridgeLines(report.Mixtures()), mixedAdvice)}
+}
+
+// abridgeLines joins the first few lines of a report.
+func abridgeLines(lines []string) string {
+	if rest := len(lines) - maxWarnings; rest > 0 {
+		lines = append(lines[:maxWarnings], count(rest, "more sequence"))
+	}
+	return printable(strings.Join(lines, " and "))
 }
 
 func newSnapshotFrames(asJSON *bool) *cobra.Command {
 	var review reviewFlags
 	cmd := &cobra.Command{
 		Use:   "frames PATH NAME",
-		Short: "Tell whether a snapshot is safe to review",
+		Short: "Tell whether a snapshot is safe to review, or complete",
 		Long: `List each frame sequence in a snapshot, with the frames that are missing, empty, cut
 short, of another size or with other channels than the rest, or were still open for
 writing. The snapshot may be that of a directory above PATH.
 
-The exit code is 0 only if it is safe to review: it has frames, the range of every
-sequence is known, no frame in that range has a fault, nor has any other picture, no
-sequence is mixed, no pass has been emptied, and nothing had to be left unchecked.
-The range is the one that 'realmfs snapshot range' declared, or --range. Without either,
-the sequences of each directory are compared with each other, and none is called safe.
+If PATH has takes in the snapshot (see 'realmfs take'), the exit code is 0 only if the
+newest take of each output is safe to review, and has the whole range. Of the flags,
+only --range and --since count for takes. The rest of this text is for a shot without
+takes, and for the files that no take declares: those must be complete too.
 
-A sequence is mixed if it was complete, and only some of its frames have since been
-written again. Give --mixed if that was on purpose. A second take that has not begun
-leaves no trace, so give --since to be sure of getting the new one.
+The exit code is 0 only if it is complete: it has frames, the range of every sequence
+is known, no frame in that range has a fault, nor has any other picture, no pass has
+been emptied, nothing had to be left unchecked, and no frame has been written again.
+The range is the one that 'realmfs snapshot range' declared, or --range. Without either,
+the sequences of each directory are compared with each other, and none is complete.
+
+A frame has been written again if finished contents under its name were overwritten,
+patched, replaced, removed or moved away. That may be a retry or another take, and
+realmfs cannot tell which. With --since, every frame must be newer than that snapshot
+or time, and may have replaced older ones. --mixed accepts frames that were written again.
 
 Each EXR, PNG, JPEG, DPX, Cineon, TIFF and OpenVDB file is checked to be whole, and is
 read to its end. No pixels are decoded. Any other picture or cache cannot be checked:
 --trust accepts it once it is closed. Numbered files that may be a pass with gaps, such as
-UDIM tiles, are not safe, nor is a symbolic link to something that was not checked. Leave
+UDIM tiles, are unchecked, as is a symbolic link to something that was not checked. Leave
 those out with --ignore or 'realmfs snapshot ignore'. All that is no frame, such as a log,
 a movie or a still, is listed as left out.
 
 A file counts as open from when it is created or first written until it is closed, on
 any machine. Word of the last close takes a moment, so one that has just been finished
-may still be listed.`,
+may still be listed. One whose writer died of a signal, was cut off or was refused a
+write stays unfinished until it is rewritten.`,
 		Example: `  realmfs snapshot frames shots/010 before-review
   realmfs snapshot frames shots/010/render before-review --range 1001-1096 && start-dailies
   realmfs snapshot frames shots/010 take2 --since take1 --ignore 'ref_*'`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := surveyFrames(cmd, args[0], args[1], &review)
+			report, ofTakes, err := surveyFrames(cmd, args[0], args[1], &review)
 			if err != nil {
 				return fmt.Errorf("cannot check snapshot %q of %s: %w", args[1], args[0], explainSnapshotError(err))
+			} else if ofTakes != nil {
+				return printReview(cmd, ofTakes, args[1], *asJSON)
 			}
 			if *asJSON {
 				err = printJSON(cmd, report)
 			} else {
 				err = printFrames(cmd.OutOrStdout(), report)
 			}
-			return cmp.Or(err, whyNotSafe(report, args[0], args[1]))
+			if err != nil || report.Ready {
+				return err
+			}
+			return verdict{whyNotComplete(report, args[0], args[1])}
 		},
 	}
 	review.addTo(cmd.Flags(), "")
 	return cmd
 }
 
-func whyNotSafe(report *frames.Report, dir, name string) error {
+func whyNotComplete(report *frames.Report, dir, name string) error {
 	switch {
-	case report.Ready:
-		return nil
 	case report.Verdict == frames.NoFrames:
 		return fmt.Errorf("snapshot %q has no frames under %s, so there is nothing to review", name, dir)
 	case report.Verdict == frames.UnknownRange:
 		return fmt.Errorf("snapshot %q may lack its first or last frames, since %w", name, errUnknownRange)
 	case report.Verdict == frames.Mixed:
-		return fmt.Errorf("snapshot %q has frames of more than one take; %s", name, mixedAdvice)
+		return fmt.Errorf("in snapshot %q, %w", name, writtenAgain(report))
 	case len(report.Emptied) > 0:
 		return fmt.Errorf("snapshot %q has frames that are missing or unfinished; %s", name, emptiedAdvice)
 	case report.Verdict == frames.Unchecked:
@@ -103,17 +126,18 @@ func whyNotSafe(report *frames.Report, dir, name string) error {
 	return fmt.Errorf("snapshot %q has frames that are missing or unfinished", name)
 }
 
-func surveyFrames(cmd *cobra.Command, dir, name string, review *reviewFlags) (*frames.Report, error) {
+// surveyFrames returns a review if the directory has takes in the snapshot, and otherwise a report.
+func surveyFrames(cmd *cobra.Command, dir, name string, review *reviewFlags) (*frames.Report, *take.Review, error) {
 	subject := control.Subject{Dir: dir, Ino: identify(dir).Ino}
 	snapshot, err := findSnapshot(subject, name)
 	if errors.Is(err, syscall.ENOENT) && isMounted(dir) {
-		return nil, errNoSnapshot
+		return nil, nil, errNoSnapshot
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	options, err := review.options(dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	tellChoice(cmd, dir, name, snapshot)
 	progress, erase := showProgress(cmd, "Checking", 0)
@@ -126,7 +150,18 @@ func surveyFrames(cmd *cobra.Command, dir, name string, review *reviewFlags) (*f
 		}
 		return cmd.Context().Err()
 	}
-	return subject.Survey(snapshot, options)
+	if ofTakes, err := reviewTakes(cmd, subject, snapshot, options); err != nil || ofTakes != nil {
+		return nil, ofTakes, err
+	}
+	report, err := subject.Survey(snapshot, options)
+	if err != nil || !report.Ready {
+		return report, nil, err
+	}
+	ofTakes, shot, err := findUnsafeShot(cmd, dir, snapshot, report)
+	if ofTakes != nil {
+		cmd.PrintErrf("The frames are all there, but the shot %s has takes.\n", printable(shot))
+	}
+	return report, ofTakes, err
 }
 
 // frameWarnings takes a bounded look at a new snapshot. It reads no frame, so that
@@ -194,7 +229,7 @@ func printFrames(out io.Writer, report *frames.Report) error {
 		say("Note: %s.", printable(note))
 	}
 	if report.Ready {
-		say("Safe to review.")
+		say("Complete.")
 	}
 	return flush()
 }

@@ -23,7 +23,7 @@ the flags of the same names (see 'realmfs mount --help'):
 These go to the kernel:
   ` + strings.Join(fstab.KernelOptions, " "),
 		Example: `  mount -t realmfs meta1:7100,meta2:7100 /farm -o credential=/etc/realmfs/render.pem
-  meta1:7100,meta2:7100  /farm  realmfs  _netdev,nofail,credential=/etc/realmfs/render.pem  0 0`,
+  meta1:7100,meta2:7100  /farm  realmfs  _netdev,nofail,x-systemd.before=remote-fs.target,credential=/etc/realmfs/render.pem  0 0`,
 		Args:          cobra.ExactArgs(2),
 		SilenceUsage:  true,
 		SilenceErrors: true,

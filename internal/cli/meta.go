@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/process/overdue"
 	"github.com/realmfs/realmfs/internal/process/tuning"
 	"github.com/realmfs/realmfs/internal/realm"
 )
@@ -61,6 +62,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			return flags.run(cmd, monitor.Meta(network, &network.Served, flags.advertise), func(log *slog.Logger) error {
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
+				network.Overdue = overdue.NewWatch(log)
 				config.HandOverLimit = meta.DefaultHandOverLimit
 				config.Restart = restarter(log)
 				defer tuning.SteerProcessors(cmd.Context(), tuning.MetaProcessors)()

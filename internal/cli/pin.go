@@ -13,6 +13,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/pin"
 	"github.com/realmfs/realmfs/internal/pin/namespace"
+	"github.com/realmfs/realmfs/internal/take"
 )
 
 // exitStatus is the error of a command that has said all that it has to say.
@@ -22,6 +23,8 @@ func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 
 func newPin() *cobra.Command {
 	var live []string
+	var task take.Task
+	var ofTake string
 	cmd := &cobra.Command{
 		Use:   "pin DIR[@SNAPSHOT]... [--live DIR]... -- COMMAND...",
 		Short: "Run a command with snapshots in the place of its software and assets",
@@ -32,18 +35,35 @@ to a server. Without @SNAPSHOT it sees all that was confirmed before it began.
 It can write in the --live directories. The innermost of nested directories counts.
 The rest of the mount gives "Permission denied", and the refused paths are printed
 at the end. To have the rest live, give the mount point to --live.
+With --strict, a task that was refused a path that exists fails, since a renderer goes
+on without a texture that it cannot read.
 End a DIR with a slash if its own name has an @.
+
+With --take SHOT@NAME it is a task of that take (see 'realmfs take'). It is strict, sees the
+take's inputs, and writes in the directories of its outputs. If the command succeeds, it
+accepts the --frames of its --step, or else exits with 125. It waits 3 s for leftovers.
 
 It waits for all of the command's processes and for their writes, and exits with the
 command's status. That becomes 125 if a write was lost or pinning failed, and 126 or
-127 if the command could not be run or found.`,
-		Example: `  realmfs pin /farm/software /farm/assets --live /farm/shots/010/render -- blender -b scene.blend -f 12
-  realmfs pin /farm/show@job-4711 --live /farm/show/renders -- ./render.sh`,
+127 if the command could not be run or found. If the command starts a daemon that is to
+stay, such as a licence server, limit that wait with --leave-after.`,
+		Example: `  realmfs pin --strict /farm/software /farm/assets --live /farm/shots/010/render -- blender -b scene.blend -f 12
+  realmfs pin --strict /farm/show@job-4711 --live /farm/show/renders -- ./render.sh
+  realmfs pin --take /farm/shots/010@t2 --frames 1001-1004 -- ./render.sh 1001 1004`,
 		DisableFlagsInUseLine: true,
 		Args: func(cmd *cobra.Command, args []string) error {
 			switch dash := cmd.ArgsLenAtDash(); {
 			case dash < 0 || dash == len(args):
 				return errors.New("put the command to run after --")
+			case task.LeaveAfter <= 0 && cmd.Flags().Changed("leave-after"):
+				return errors.New("--leave-after must be more than 0")
+			case cmd.Flags().Changed("take") && dash > 0:
+				return errors.New("a take's task reads only the take's inputs: give the directory to 'realmfs take begin', as --input")
+			case cmd.Flags().Changed("frames") && task.Frames == "":
+				return errors.New("--frames is empty")
+			case cmd.Flags().Changed("take"):
+			case cmd.Flags().Changed("frames") || cmd.Flags().Changed("step"):
+				return errors.New("--frames and --step need --take")
 			case dash+len(live) == 0:
 				return errors.New("name a directory to pin")
 			}
@@ -54,10 +74,25 @@ command's status. That becomes 125 if a write was lost or pinning failed, and 12
 			if err != nil {
 				return err
 			}
-			return runPinned(cmd, trees, args[cmd.ArgsLenAtDash():])
+			task.Trees, task.Command, task.FindSnapshot = trees, args[cmd.ArgsLenAtDash():], findSnapshot
+			task.Tell = func(format string, args ...any) { cmd.PrintErrf("realmfs: "+format+"\n", args...) }
+			if !cmd.Flags().Changed("take") {
+				return runPinned(task.Task.Run, task.Tell)
+			}
+			at := strings.LastIndexByte(ofTake, '@')
+			if at <= 0 || at == len(ofTake)-1 {
+				return fmt.Errorf("--take %q must be SHOT@NAME", ofTake)
+			}
+			task.Shot, task.Name = ofTake[:at], ofTake[at+1:]
+			return runPinned(task.Run, task.Tell)
 		},
 	}
 	cmd.Flags().StringArrayVar(&live, "live", nil, "a `DIR` that stays live, as for the command's output")
+	cmd.Flags().StringVar(&ofTake, "take", "", "run a task of the take `SHOT@NAME`")
+	cmd.Flags().StringVar(&task.Frames, "frames", "", "with --take: the `RANGE` that the task delivers; without it, 'realmfs take accept' must follow")
+	cmd.Flags().StringVar(&task.Step, "step", "", "with --take: the `STEP` that the task is of")
+	cmd.Flags().BoolVar(&task.Strict, "strict", false, "fail if the command is refused a path that exists")
+	cmd.Flags().DurationVar(&task.LeaveAfter, "leave-after", 0, "wait only so long for the processes that the command leaves behind, and let them live")
 	return cmd
 }
 
@@ -93,9 +128,8 @@ func splitSnapshot(word string) (dir, name string, _ error) {
 	return word[:at], word[at+1:], nil
 }
 
-func runPinned(cmd *cobra.Command, trees []pin.Tree, command []string) error {
-	tell := func(format string, args ...any) { cmd.PrintErrf("realmfs: "+format+"\n", args...) }
-	status, err := pin.Task{Trees: trees, Command: command, FindSnapshot: findSnapshot, Tell: tell}.Run()
+func runPinned(run func() (syscall.WaitStatus, error), tell func(string, ...any)) error {
+	status, err := run()
 	if err != nil {
 		tell("%v", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 	"unicode"
 	"unicode/utf8"
@@ -21,8 +22,12 @@ import (
 
 // What all commands share in talking to people and to scripts.
 
+// printedJSON is set once this process has printed a value. An interrupted command may still be running.
+var printedJSON atomic.Bool
+
 // printJSON is the output of every command's --json.
 func printJSON(cmd *cobra.Command, value any) error {
+	printedJSON.Store(true)
 	encoder := json.NewEncoder(cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -59,11 +61,11 @@ until 'realmfs accept-recovery'. Stores and mounts need no restart.`,
 }
 
 const awaitsBackup = "The stores free no space until a new backup is complete, so that the last one stays usable. " +
-	"Its data is not repaired meanwhile, so make the new one before you replace or drain a store. " +
 	"Run 'realmfs backup create', or 'realmfs accept-recovery --expire-backups'."
 
 func newAcceptRecovery() *cobra.Command {
 	var target targetFlags
+	var options admin.AcceptOptions
 	var expireBackups, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "accept-recovery",
@@ -75,6 +77,9 @@ were lost, in case a better copy of the metadata turns up. No space is freed mea
 and after a forced recovery the cluster is not healthy. This command gives that data up for good. Run
 'realmfs fsck' first, and look at the latest work.
 
+It first checks, as 'realmfs fsck --quick' does, that the stores have the data of every
+file, and changes nothing if they do not.
+
 If the shards have forgotten stripes of coded data, it returns only once that data has its
 copies or its parity again. Wipe and remove no store before that.
 
@@ -84,16 +89,17 @@ leave none, the stores go on keeping everything until the next backup is complet
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return target.run(func(network wire.Network, metas []string) error {
-				accept := admin.AcceptRecovery
 				if !expireBackups {
-					if some, err := backup.AnyRestorable(cmd.Context(), network, metas); err != nil {
+					var err error
+					if options.KeepBackups, err = backup.AnyRestorable(cmd.Context(), network, metas); err != nil {
 						return err
-					} else if some {
-						accept = admin.AcceptRecoveryKeepingBackups
 					}
 				}
-				report, err := accept(cmd.Context(), network, metas)
-				if err != nil {
+				report, err := admin.AcceptRecovery(cmd.Context(), network, metas, options)
+				if errors.Is(err, admin.ErrMissingData) {
+					return fmt.Errorf("%w. 'realmfs fsck' names the files. Start any store that is down, or try another backup; "+
+						"to carry on without that data, give --accept-missing-data", err)
+				} else if err != nil {
 					return err
 				}
 				if asJSON {
@@ -109,6 +115,7 @@ leave none, the stores go on keeping everything until the next backup is complet
 		},
 	}
 	target.register(cmd)
+	cmd.Flags().BoolVar(&options.MissingData, "accept-missing-data", false, "accept it though the data of some files is gone; those give EIO")
 	cmd.Flags().BoolVar(&expireBackups, "expire-backups", false, "free the space now, even if that leaves the cluster without a backup")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

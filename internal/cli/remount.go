@@ -69,7 +69,7 @@ func (m *mounter) takeOver(cmd *cobra.Command, daemon daemonFlags, part *handove
 		return err
 	}
 	launch := state.Launch
-	m.config.Dir, m.config.HostProc, m.connect.Credential, m.connect.CacheDir = launch.Dir, launch.HostProc, launch.Credential, launch.CacheDir
+	m.config.Dir, m.connect.Credential, m.connect.CacheDir = launch.Dir, launch.Credential, launch.CacheDir
 	m.config.Takeover = &mount.Takeover{Part: part, State: state}
 	if m.configure(); part.Role == handover.Rehearsing {
 		return m.rehearse(ctx)
@@ -102,7 +102,7 @@ func (m *mounter) rehearse(ctx context.Context) error {
 	if err := mount.Rehearse(ctx, m.config); err != nil {
 		return err
 	}
-	return handover.Ready(m.config.Takeover.State.LendsPages)
+	return handover.Ready()
 }
 
 // restoreClient outlasts an outage, as the mount's calls would. A program that has taken its mount back

@@ -20,18 +20,21 @@ const previewLines = 40
 
 const writersWarning = `Programs that are writing in the tree get half a second to flush, and then get the error
 "Stale file handle". What they could not flush is overwritten, and is not in the
-snapshot that undoes this. Files outside the tree are not affected.`
+snapshot that undoes this. Tasks of 'realmfs pin' that have a live directory in the tree
+fail if they write. Files outside the tree are not affected.`
 
 var errAbsentThen = errors.New("it did not exist then")
 
 // restoreReport is a rollback or a clone in --json.
 type restoreReport struct {
-	Path        string          `json:"path"`
-	Snapshot    snapshotReport  `json:"snapshot"`
-	Undo        *snapshotReport `json:"undo,omitempty"`
-	Destination string          `json:"destination,omitempty"`
-	ID          string          `json:"id"`
-	Repeated    bool            `json:"repeated"` // An earlier command with this id did it.
+	Path            string          `json:"path"`
+	Snapshot        snapshotReport  `json:"snapshot"`
+	Undo            *snapshotReport `json:"undo,omitempty"`
+	Destination     string          `json:"destination,omitempty"`
+	ID              string          `json:"id"`
+	Repeated        bool            `json:"repeated"`               // An earlier command with this id did it.
+	FailedTasks     []taskReport    `json:"failed_tasks,omitempty"` // Some of those that were running.
+	FailedTaskCount int             `json:"failed_task_count,omitempty"`
 }
 
 func newSnapshotRollback(asJSON *bool) *cobra.Command {
@@ -90,6 +93,7 @@ func printRollbacks(cmd *cobra.Command, reports []restoreReport, name string) {
 		}
 		// An undo snapshot's own name finds it from below too, and is shorter.
 		cmd.Printf("%s. To undo that:\n  realmfs snapshot rollback %s %s\n", done, quote(report.Path), client.Snapshot{Name: report.Undo.Name}.OwnName())
+		printTasks(cmd.OutOrStdout(), "It has stopped", report.FailedTasks, report.FailedTaskCount)
 	}
 }
 
@@ -106,6 +110,9 @@ type rollback struct {
 	// These describe the changes that were shown, if any were.
 	changes     int
 	fingerprint []byte
+	// These describe the tasks that ran just before.
+	tasks     []taskReport
+	taskCount int
 }
 
 // rollBack begins only once it has found all the paths in the snapshot. Beside an
@@ -170,6 +177,7 @@ func (r *rollback) run() (restoreReport, error) {
 		return r.report(r.earlier.dir, r.earlier.Restored), nil
 	}
 	for r.cmd.Context().Err() == nil {
+		r.findTasks()
 		progress, erase := showProgress(r.cmd, "Rolling back", r.changes)
 		undo, err := r.id.await(func() (client.Snapshot, error) {
 			return r.subject.Rollback(r.to.Sequence, control.RestoreOptions{ID: r.id.of(r.index), Expected: r.fingerprint, Progress: progress})
@@ -191,7 +199,7 @@ func (r *rollback) run() (restoreReport, error) {
 func (r *rollback) report(dir string, done client.Restored) restoreReport {
 	return restoreReport{
 		Path: r.path, Snapshot: reportSnapshot(dir, done.From), Undo: new(reportSnapshot(dir, done.Undo)),
-		ID: r.id.text, Repeated: r.earlier != nil,
+		ID: r.id.text, Repeated: r.earlier != nil, FailedTasks: r.tasks, FailedTaskCount: r.taskCount,
 	}
 }
 
@@ -210,6 +218,8 @@ func (r *rollback) preview() error {
 	}
 	verbs := map[client.ChangeKind]string{client.Added: "remove", client.Changed: "revert", client.Removed: "restore", client.Renamed: "rename"}
 	printChanges(cmd.ErrOrStderr(), changes, previewLines, func(kind client.ChangeKind) string { return verbs[kind] })
+	r.findTasks()
+	printTasks(cmd.ErrOrStderr(), "It will stop", r.tasks, r.taskCount)
 	r.changes, r.fingerprint = len(changes), fingerprint
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -36,27 +37,33 @@ func Main(args []string) int {
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
 	root := newRoot()
-	if filepath.Base(args[0]) == fstab.Helper {
+	// For the type fuse.realmfs, mount(8) runs this program under its own name, with the metas' addresses first.
+	if filepath.Base(args[0]) == fstab.Helper || len(args) > 2 && isSource(args[1]) {
 		root = newMountHelper()
 	}
 	return execute(ctx, root, args)
 }
 
+func isSource(word string) bool { return strings.Contains(word, ":") && !strings.HasPrefix(word, "-") }
+
 func execute(ctx context.Context, root *cobra.Command, args []string) int {
 	root.SetArgs(protectNegativeFrames(args[1:]))
 	root.SetOut(os.Stdout)
-	err := local.AwaitPidFile()
+	cmd, err := root, local.AwaitPidFile()
 	if err == nil {
-		err = root.ExecuteContext(ctx)
+		cmd, err = root.ExecuteContextC(ctx)
 	}
 	if exit, ok := errors.AsType[exitStatus](err); ok {
 		return int(exit)
 	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "realmfs:", err)
-		return 1
+	if err == nil {
+		return 0
 	}
-	return 0
+	fmt.Fprintln(os.Stderr, "realmfs:", err)
+	if isForPipelines(cmd) {
+		return reportToPipeline(cmd, args, err)
+	}
+	return 1
 }
 
 func newBareRoot() *cobra.Command {
@@ -87,7 +94,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("A cluster on this machine:", newUp(), newDown())
-	add("Snapshots:", newSnapshot(), newPin(), newConsole())
+	add("Snapshots:", forPipelines(newSnapshot()), forPipelines(newTake()), newPin(), forPipelines(newWho()), newConsole())
 	add("Moving data in and out:", newSync(), newMirror())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount(), newRemount())
 	add("At a distant site:", newCache(), newWarm())

@@ -54,11 +54,12 @@ func (f *serverFlags) network() (*transport.Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	network.OwnUserOnly = !f.insecure
 	return network, network.CheckRole(credential.Server)
 }
 
 func registerInsecure(cmd *cobra.Command, insecure *bool) {
-	cmd.Flags().BoolVar(insecure, "insecure", false, "listen beyond loopback without TLS, for a network on which everybody is trusted")
+	cmd.Flags().BoolVar(insecure, "insecure", false, "serve everybody without TLS, beyond loopback too, for a network on which all are trusted")
 }
 
 // checkExposure refuses an address that other machines can reach, unless it is allowed.

@@ -149,7 +149,7 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say, flush := newTable(out)
 	limit := screenful
 	if all {
-		limit = len(r.Troubles) + len(r.Stores) + len(r.Restores)
+		limit = len(r.Troubles) + len(r.Stores) + len(r.Restores) + len(r.KeptFiles)
 	}
 	printTroubles(say, r, limit)
 
@@ -181,6 +181,7 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("Repair\t%s%d copies to go, %d done, %d found damaged", least, r.MissingCopies, r.Repaired, r.Damaged)
 
 	printRestores(say, r.Restores[:min(limit, len(r.Restores))])
+	printKeptFiles(say, r.KeptFiles[:min(limit, len(r.KeptFiles))])
 
 	say("\nMETA\tADDRESS\tSTATE\tCREW\tLEADS")
 	for _, meta := range r.Metas {
@@ -235,4 +236,13 @@ func leads(address string, groups []admin.GroupReport) string {
 		return fmt.Sprintf("%s and %d more", names[0], len(names)-1)
 	}
 	return cmp.Or(strings.Join(names, ", "), "-")
+}
+
+func printKeptFiles(say func(string, ...any), files []admin.KeptFile) {
+	if len(files) > 0 {
+		say("\nWANTED INODE\tFOR\tKEPT BY SESSION\tCLIENT")
+	}
+	for _, file := range files {
+		say("%d\t%v\t%d\t%s", file.Inode, time.Duration(file.Seconds)*time.Second, file.Session, printable(file.Client))
+	}
 }

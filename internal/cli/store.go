@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -30,7 +31,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 		Example: `  realmfs store --data /disk1/realmfs --listen :7201 --advertise store7:7201 \
       --metas meta1:7100,meta2:7100 --domain rack3 --credential /etc/realmfs/server.pem`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if domain == "" {
+			if strings.TrimSpace(domain) == "" {
 				domain, _, _ = net.SplitHostPort(flags.advertise)
 			}
 			if index != "" {
@@ -59,7 +60,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 		},
 	}
 	flags.register(cmd, "`HOST:PORT,...` of some of the meta nodes")
-	cmd.Flags().StringVar(&domain, "domain", "", "the `NAME` of what may fail with this store, such as its rack (default: its host)")
+	cmd.Flags().StringVar(&domain, "domain", "", "the `NAME` of what may fail with this store, such as its rack; case and spaces do not count (default: its host)")
 	cmd.Flags().Var(&capacity, "capacity", "use only this much of the disk, such as 500G")
 	cmd.Flags().StringVar(&index, "index", "", "keep the index under this existing `DIR` on an SSD, which stores may share (default: with the data)")
 	return cmd

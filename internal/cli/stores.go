@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -108,7 +109,9 @@ func newStoresList(f *storesFlags) *cobra.Command {
 				return errors.New("the timeline, which knows the stores, does not answer: 'realmfs status' says why")
 			}
 			stores := slices.DeleteFunc(append([]admin.StoreReport{}, report.Stores...),
-				func(s admin.StoreReport) bool { return f.domain != "" && s.Domain != f.domain })
+				func(s admin.StoreReport) bool {
+					return f.domain != "" && placement.DomainKey(s.Domain) != placement.DomainKey(f.domain)
+				})
 			if asJSON {
 				return printJSON(cmd, stores)
 			}

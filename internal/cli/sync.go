@@ -43,7 +43,11 @@ func newSync() *cobra.Command {
 		Short: "Copy a tree with many files at a time, to import, export or keep a second site",
 		Long: `Copy what is in the directory SOURCE into DESTINATION, many files at a time. Either
 may be on any mounted file system. Files that differ are replaced. Names that only
-DESTINATION has are left, unless you give --delete.
+DESTINATION has are left, unless you give --delete. Unlike with rsync, a slash after
+SOURCE makes no difference: DESTINATION itself becomes the copy. Try --dry-run first.
+
+In realmfs, the snapshot before-sync-TIME keeps whatever is removed or replaced.
+An empty SOURCE is refused, unless it is a snapshot, or DESTINATION is empty too.
 
 It keeps owners, modes, times, hard links, holes, extended attributes and ACLs, and
 verifies what it writes. It names all that it could not copy or keep, and then exits
@@ -52,8 +56,7 @@ A file that cannot keep its ACL gets a mode that lets nobody else in.
 
 If SOURCE is a snapshot and DESTINATION is in realmfs, it ends by taking a snapshot of
 the same name there. The next snapshot is then sent as the changes since that one,
-with its removals, even without --delete. Meanwhile nobody else can change DESTINATION.
-If the send replaces what others have saved there, the snapshot before-sync-TIME keeps that.`,
+with its removals, even without --delete. Meanwhile nobody else can change DESTINATION.`,
 		Example: `  realmfs sync /old-server/shows /mnt/shows
   realmfs sync /mnt/shows/.snap/monday /second-site/shows`,
 		Args: cobra.ExactArgs(2),
@@ -63,6 +66,9 @@ If the send replaces what others have saved there, the snapshot before-sync-TIME
 			}
 			if remove {
 				options.MayRemove = func(string) bool { return true }
+			}
+			if options.DryRun {
+				return previewSync(cmd, args[0], args[1], options, asJSON)
 			}
 			report, err := runSync(cmd, args[0], args[1], options, every)
 			if err != nil {
@@ -74,6 +80,7 @@ If the send replaces what others have saved there, the snapshot before-sync-TIME
 	flags := cmd.Flags()
 	registerWorkers(cmd, &options.Workers)
 	flags.BoolVar(&remove, "delete", false, "remove what DESTINATION has and SOURCE lacks")
+	flags.BoolVarP(&options.DryRun, "dry-run", "n", false, "only list what would be added, replaced, changed or removed")
 	flags.BoolVar(&checksum, "checksum", false, "compare the contents of all files, even where size and time agree")
 	flags.StringVar((*string)(&options.ReadBack), "read-back", "auto", "always, never, or auto: all but large files in realmfs, which its stores check")
 	flags.DurationVar(&every, "progress", 2*time.Second, "print the progress this often, or never if 0")
@@ -118,8 +125,8 @@ func runSync(cmd *cobra.Command, source, destination string, options copier.Opti
 	if report.SetAside != "" {
 		cmd.PrintErrf("Directories that the source lacks, and that have snapshots of their own, were moved to %s.\n", report.SetAside)
 	}
-	if report.Kept != "" {
-		cmd.PrintErrf("The snapshot %s of %s keeps the files that it had of its own.\n", report.Kept, destination)
+	for _, dir := range report.KeptIn {
+		cmd.PrintErrf("The snapshot %s of %s keeps what was removed or replaced there.\n", report.Kept, printable(dir))
 	}
 	if errors.Is(err, context.Canceled) {
 		err = errInterruptedCopy

@@ -63,16 +63,6 @@ func (f *targetFlags) defaultMetas() []string {
 	return metasIn(string(text))
 }
 
-// metasIn returns the last value of METAS in one of systemd's environment files.
-func metasIn(text string) (metas []string) {
-	for line := range strings.Lines(text) {
-		if name, value, _ := strings.Cut(line, "="); strings.TrimSpace(name) == "METAS" {
-			metas = splitMetas(value)
-		}
-	}
-	return metas
-}
-
 func splitMetas(list string) []string {
 	return strings.FieldsFunc(list, func(r rune) bool { return strings.ContainsRune(", \t\r\n\"'", r) })
 }

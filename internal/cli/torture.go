@@ -218,7 +218,7 @@ func newTortureAudit() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&config.Features, "features", false, "also compare du with a walk of the whole tree")
-	cmd.Flags().IntVar(&config.Readers, "readers", 1, "how many snapshots to read at once")
+	cmd.Flags().IntVar(&config.Readers, "readers", 1, "how many snapshots to read at once, on all mounts together")
 	record.register(cmd)
 	return cmd
 }

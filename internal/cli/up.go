@@ -38,7 +38,8 @@ already has a cluster, it starts the nodes that are not running, on the data tha
 they have. The counts given the first time are remembered.
 
 No other user may be able to change DIR, or the path to it. A new directory in
-/tmp is fine.`,
+/tmp is fine. Without --tls, the servers let in only you and root. Others can still
+use root's mounts, with the usual permissions.`,
 		Example: `  realmfs up
   realmfs up --dir /var/tmp/big --metas 5 --stores 20 --detach`,
 		Args: cobra.NoArgs,

@@ -29,7 +29,7 @@ func newUpgrade() *cobra.Command {
 
 Install the release, and restart one meta or one failure domain at a time. The cluster
 keeps the old release's format level, so any server can go back until you finish.
-Mounts can keep the old release after that, for as long as you like.`,
+Mounts can keep the old release after that, until the next upgrade.`,
 		Example: `  realmfs upgrade status --metas meta1:7100
   realmfs upgrade finish --metas meta1:7100
   realmfs upgrade finish --mounts --metas meta1:7100`,

@@ -3,17 +3,13 @@ package console
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"net/http"
-	"path"
-	"slices"
 	"strconv"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/snapshot/frames"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -21,8 +17,6 @@ import (
 const (
 	// statusLife keeps many open pages from asking every store more often than one does.
 	statusLife = 2 * time.Second
-	// maxDiffLines is as much as a page can show.
-	maxDiffLines = 500
 )
 
 func (c *console) status(ctx context.Context, _ *http.Request) (any, error) {
@@ -41,39 +35,6 @@ func (c *console) linked(handle func(context.Context, *link, *http.Request) (any
 		}
 		return handle(ctx, l, r)
 	}
-}
-
-// subject is the directory that a call is about, in one of its own snapshots or an ancestor's.
-type subject struct {
-	*link
-	client.Snapshot
-	dir     client.Node
-	request *http.Request
-}
-
-// onSnapshot goes by numbers, so that a page which is out of date cannot act on
-// whatever has since been given the same name.
-func (c *console) onSnapshot(handle func(context.Context, subject) (any, error)) handler {
-	return c.linked(func(ctx context.Context, l *link, r *http.Request) (any, error) {
-		dir, sequence, err := numbersOf(r)
-		if err != nil {
-			return nil, err
-		}
-		snapshot, err := l.SnapshotBySequence(ctx, dir, sequence)
-		if err != nil {
-			return nil, err
-		}
-		return handle(ctx, subject{l, snapshot, dir, r})
-	})
-}
-
-func numbersOf(r *http.Request) (dir client.Node, sequence uint64, _ error) {
-	ino, badDir := strconv.ParseUint(r.FormValue("dir"), 10, 64)
-	sequence, badSequence := strconv.ParseUint(r.FormValue("sequence"), 10, 64)
-	if badDir != nil || badSequence != nil {
-		return dir, 0, problem{http.StatusBadRequest, "The call needs the numbers dir and sequence."}
-	}
-	return client.Node{Ino: ino}, sequence, nil
 }
 
 // saveTimes also gives the free space.
@@ -110,57 +71,11 @@ func frees(ctx context.Context, s subject) (any, error) {
 	return map[string]uint64{"bytes": bytes[0]}, nil
 }
 
-type diffLine struct {
-	Kind  client.ChangeKind `json:"kind"`
-	Text  string            `json:"text"`
-	Count int               `json:"count"`
-	// Entry is set for a removed directory whose parent is still there, so that it can be rolled back alone.
-	Entry string `json:"entry,omitempty"`
-}
-
-// diff compares with the snapshot "to", or without that with the live tree. A preview has a fingerprint for its rollback.
-func diff(ctx context.Context, s subject) (any, error) {
-	to, err := strconv.ParseUint(cmp.Or(s.request.FormValue("to"), "0"), 10, 64)
-	if err != nil {
-		return nil, problem{http.StatusBadRequest, "The argument to must be a sequence."}
-	}
-	var fingerprint []byte
-	var options client.DiffOptions
-	if s.request.FormValue("preview") != "" {
-		options.Fingerprint = &fingerprint
-	}
-	at, err := s.placeOf(ctx, s.dir, s.request.FormValue("entry"))
-	if err != nil {
-		return nil, err
-	}
-	changes, err := s.Diff(ctx, at, s.Sequence, to, options)
-	if err != nil {
-		return nil, err
-	}
-	folded, totals := frames.FoldChanges(changes, func(from, to string) string { return from + " → " + to })
-	lines := make([]diffLine, len(folded))
-	removed := map[string]bool{}
-	for _, change := range changes {
-		if change.Dir && change.Kind == client.Removed {
-			removed[change.Path] = true
-		}
-	}
-	for i, l := range folded {
-		lines[i] = diffLine{Kind: l.Kind, Text: l.Text, Count: l.Count}
-		if p := path.Clean(l.Text); l.Kind == client.Removed && removed[p] && !removed[path.Dir(p)] {
-			lines[i].Entry = p
-		}
-	}
-	slices.SortFunc(lines, func(a, b diffLine) int { return cmp.Or(cmp.Compare(a.Text, b.Text), cmp.Compare(a.Kind, b.Kind)) })
-	shown := min(len(lines), maxDiffLines)
-	return map[string]any{"lines": lines[:shown], "left_out": len(lines) - shown, "totals": totals, "fingerprint": hex.EncodeToString(fingerprint)}, nil
-}
-
 func (c *console) create(ctx context.Context, l *link, r *http.Request) (any, error) {
 	if r.FormValue("path") == "" {
-		return nil, problem{http.StatusBadRequest, "Say which directory."}
+		return nil, errNoPath
 	}
-	dir, err := l.FS().Resolve(ctx, typedPath(r))
+	dir, err := l.dirOf(ctx, r)
 	if err != nil {
 		return nil, err
 	}

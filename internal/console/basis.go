@@ -12,15 +12,17 @@ import (
 )
 
 // A snapshot never changes, but the verdict on it can: its rules may come from the live directories
-// above it, a mixed sequence shows by comparison with earlier snapshots, and data may be given up for lost.
+// above it, a frame that was written again may show only by comparison with earlier snapshots, data may be given up for lost,
+// and the directory may be moved to a path that another had.
 // Every request works these out afresh, and gets a remembered verdict only if that had the same basis.
 
 // basis is all that the verdict on a shot depends on.
 type basis struct {
 	dir       uint64
+	path      string
 	newest    uint64 // The highest sequence among the snapshots of the shot and of its ancestors,
 	snapshots int    // and how many those are.
-	rules     string // What the ancestors declare now.
+	rules     string // Which the ancestors are now, and what they declare.
 	losses    losses
 }
 
@@ -38,21 +40,20 @@ func (c *console) losses() (l losses) {
 }
 
 // basesOf leaves out a shot whose ancestors cannot be read, as when one has just been moved.
-func (c *console) basesOf(ctx context.Context, l *link, shots []*shot) map[*shot]basis {
+func (c *console) basesOf(ctx context.Context, l *link, shots []*shot, above ancestry) map[*shot]basis {
 	own := map[string][]snapshot{}
 	for _, s := range shots {
 		own[s.Path] = append(own[s.Path], s.Snapshots...)
 	}
-	bases, above := map[*shot]basis{}, ancestry{}
+	bases := map[*shot]basis{}
 	for _, s := range shots {
-		b, nearest := basis{dir: s.Dir, losses: c.losses()}, ""
+		b := basis{dir: s.Dir, path: s.Path, losses: c.losses()}
 		for _, p := range upwards(s.Path) {
 			if n := len(own[p]); n > 0 {
-				b.newest, b.snapshots, nearest = max(b.newest, own[p][n-1].Sequence), b.snapshots+n, max(nearest, p)
+				b.newest, b.snapshots = max(b.newest, own[p][n-1].Sequence), b.snapshots+n
 			}
 		}
-		// A snapshot keeps the rules of its own directory and of those below.
-		if parent := above.of(ctx, l, path.Dir(nearest)); nearest != "" && parent.err == nil {
+		if parent := above.of(ctx, l, path.Dir(s.Path)); parent.err == nil {
 			b.rules = parent.rules
 			bases[s] = b
 		}
@@ -74,7 +75,7 @@ type ancestry map[string]ancestor
 
 type ancestor struct {
 	node  client.Node
-	rules string // What it and each directory above it declare.
+	rules string // The numbers of it and of each directory above it, and what they declare.
 	err   error
 }
 
@@ -94,7 +95,7 @@ func (a ancestry) of(ctx context.Context, l *link, p string) ancestor {
 			break
 		}
 		value, err := l.GetXattr(ctx, attr.Node, name, client.Recent) // The attributes have only just been fetched.
-		if found.node, found.rules = attr.Node, fmt.Sprintf("%s%q", found.rules, value); !errors.Is(err, syscall.ENODATA) {
+		if found.node, found.rules = attr.Node, fmt.Sprintf("%s%d%q", found.rules, attr.Node.Ino, value); !errors.Is(err, syscall.ENODATA) {
 			found.err = err
 		}
 	}

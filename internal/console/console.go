@@ -94,7 +94,7 @@ func (c *cached[T]) get(ctx context.Context, life time.Duration, fetch func() (T
 func newConsole(config Config, tool *preview.Tool) *console {
 	c := &console{Config: config, gallery: newGallery(tool)}
 	c.link.turn, c.health.turn = make(chan struct{}, 1), make(chan struct{}, 1)
-	c.finder.wake, c.checker.wake = make(chan search), make(chan *link, 1)
+	c.finder.wake, c.checker.wake, c.checker.wakeComparing = make(chan search), make(chan *link, 1), make(chan *link, 1)
 	return c
 }
 
@@ -147,8 +147,10 @@ func (c *console) routes() http.Handler {
 	routes.Handle("GET /api/saves", c.answer(askLimit, c.linked(saveTimes)))
 	routes.Handle("GET /api/shots", c.answer(askLimit, c.linked(c.shots)))
 	routes.Handle("GET /api/history", c.answer(askLimit, c.linked(c.historyOf)))
+	routes.Handle("GET /api/takes", c.answer(workLimit, c.linked(liveTakes)))
 	routes.Handle("GET /api/frames", c.answer(workLimit, c.onSnapshot(c.review)))
 	routes.Handle("GET /api/picture", c.answer(pictureLimit, c.linked(c.gallery.picture)))
+	routes.Handle("GET /api/who", c.answer(askLimit, c.onSnapshot(who)))
 	routes.Handle("GET /api/frees", c.answer(workLimit, c.onSnapshot(frees)))
 	routes.Handle("GET /api/diff", c.answer(workLimit, c.onSnapshot(diff)))
 	routes.Handle("POST /api/snapshot", c.answer(askLimit, c.linked(c.create)))
@@ -196,6 +198,9 @@ func (c *console) answer(limit time.Duration, handle handler) http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		if err != nil {
 			p := explain(err)
+			if p.status == http.StatusGatewayTimeout && r.Method == http.MethodPost {
+				p.text += " The change may still take effect."
+			}
 			w.WriteHeader(p.status)
 			result = map[string]string{"error": p.text}
 		}
@@ -209,7 +214,7 @@ func explain(err error) problem {
 	}
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
-		return problem{http.StatusGatewayTimeout, "The cluster has not answered in time. A change may still take effect."}
+		return problem{http.StatusGatewayTimeout, "The cluster has not answered in time."}
 	case errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ESTALE):
 		return problem{http.StatusNotFound, "There is no such directory or snapshot."}
 	case errors.Is(err, client.ErrChanged):

@@ -78,8 +78,10 @@ func newStudio(t *testing.T, options local.Options) *studio {
 }
 
 // start serves the console of a real cluster, whose status is padded to 600 stores.
-func start(t *testing.T) *studio {
-	s := newStudio(t, local.Options{})
+func start(t *testing.T) *studio { return startWith(t, local.Options{}) }
+
+func startWith(t *testing.T, options local.Options) *studio {
+	s := newStudio(t, options)
 	cluster := s.cluster
 	network := transport.New()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -266,10 +268,15 @@ func testVerdicts(t *testing.T, b *browser, s *studio) {
 	s.declare("/shows/heron", "1001-1024")
 	take("inherited", "Not ready: 1 unfinished")
 	s.declare(dir+"/fx", "1013-1018")
-	take("declared", "Safe to review")
+	take("declared", "Frames were written again")
+	b.await("#frames", "written again 1011")
+	shot, err := fs.Stat(ctx, dir)
+	check(t, err)
+	check(t, s.client.SetXattr(ctx, shot.Node, frames.IgnoreAttribute, []byte("beauty.*"), 0))
+	take("ignored", "Complete")
 	render("fx/smoke", 1013, 1014, picture.Bytes())
-	take("half", "Not ready: mixed takes")
-	b.await("#frames", "mixed: rewritten 1013–1014")
+	take("half", "Frames were written again")
+	b.await("#frames", "written again 1013–1014")
 	render("fx/smoke", 1015, 1018, picture.Bytes())
 	check(t, fs.Symlink(ctx, "/scratch", dir+"/matte"))
 	take("linked", "Cannot be checked")
@@ -315,7 +322,7 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 		taking.Go(func() error { return fs.Mkdir(t.Context(), fmt.Sprint(dir, "/.snap/take-", i), 0o755) })
 	}
 	check(t, taking.Wait())
-	b.await("#census", "52 shots, 2,007 snapshots")
+	b.await("#census", "52 shots, 2,008 snapshots")
 	b.write("#filter", "WREN/sq10")
 	b.await("#census", "1 shot, 1,020 snapshots")
 	b.write("#filter", "sq1")

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -12,11 +13,12 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
+	"github.com/realmfs/realmfs/internal/take"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
-	// maxFound and maxLevels bound the search below the directories that have snapshots.
+	// maxFound and maxLevels bound the search: how many directories it lists, and how far below its starts.
 	maxFound  = 5000
 	maxLevels = 5
 	// maxListed is how many of a directory's names are searched for subdirectories.
@@ -27,21 +29,33 @@ const (
 	findRest = 9
 )
 
-// finder looks, in the background and only while a page asks, for the shots that have no
-// snapshots of their own. It lists the directories below those that have, down to the shots.
+// finder looks, in the background and only while a page asks, for the shots that have no snapshots of their
+// own. It lists the directories below those that have, down to the shots, and then those below their ancestors.
 type finder struct {
-	wake  chan search
-	found atomic.Pointer[[]shot]
+	wake   chan search
+	found  atomic.Pointer[findings]
+	failed atomic.Bool // The latest search has, so the findings are those of an earlier one.
 }
 
-// search is a request to look below some directories.
+// search is a request to look around some directories.
 type search struct {
 	*link
 	owners map[uint64]string // Their paths.
 }
 
-// below returns what the last search has found, and whether that was cut short, and asks for another.
-func (f *finder) below(l *link, owners []*shot) (shots []*shot, more bool) {
+// findings are what a search has seen. They may be a minute old.
+type findings struct {
+	owners map[uint64]string
+	rows   []*shot
+	// subdirs has the numbers by name in each directory that the search has descended from, by its path.
+	subdirs map[string]map[string]uint64
+	visited map[uint64]bool
+	more    bool
+}
+
+// list adds what the last search has found to the owners of snapshots, and asks for another search.
+// It lists the rows' parents anew, so that no row stands for a directory that has left its path.
+func (f *finder) list(ctx context.Context, l *link, owners []*shot, above ancestry) (shotList, error) {
 	s := search{l, map[uint64]string{}}
 	for _, owner := range owners {
 		s.owners[owner.Dir] = owner.Path
@@ -52,14 +66,33 @@ func (f *finder) below(l *link, owners []*shot) (shots []*shot, more bool) {
 	}
 	found := f.found.Load()
 	if found == nil {
-		return nil, false
+		return shotList{Shots: owners, Searching: true}, nil
 	}
-	for _, copied := range *found {
-		if s.owners[copied.Dir] == "" {
-			shots = append(shots, &copied)
+	list := shotList{Shots: owners, Searching: f.failed.Load() || !maps.Equal(found.owners, s.owners), More: found.more}
+	live := map[string]map[string]uint64{}
+	for _, row := range slices.Concat(owners, found.rows) {
+		parent := path.Dir(row.Path)
+		if seen := found.subdirs[parent]; seen != nil && live[parent] == nil {
+			subdirs, err := l.subdirsAt(ctx, above.of(ctx, l, parent))
+			if err != nil {
+				return list, err
+			}
+			live[parent], list.Searching = subdirs, list.Searching || !maps.Equal(subdirs, seen)
+		}
+		if s.owners[row.Dir] == "" && live[parent][path.Base(row.Path)] == row.Dir {
+			list.Shots = append(list.Shots, new(*row)) // Each answer gives it a verdict of its own.
 		}
 	}
-	return shots, len(*found) >= maxFound
+	return list, nil
+}
+
+// subdirsAt returns an empty map for a directory that has gone.
+func (l *link) subdirsAt(ctx context.Context, dir ancestor) (map[string]uint64, error) {
+	if dir.err != nil {
+		return map[string]uint64{}, unlessRemoved(dir.err)
+	}
+	listed, err := l.listDirs(ctx, dir.node)
+	return listed.numbers(), unlessRemoved(err)
 }
 
 func (f *finder) run(ctx context.Context) {
@@ -69,59 +102,100 @@ func (f *finder) run(ctx context.Context) {
 			return
 		case s := <-f.wake:
 			began := time.Now()
-			if found, err := s.run(ctx); err == nil {
-				f.found.Store(&found)
+			found, err := s.run(ctx)
+			if f.failed.Store(err != nil); err == nil {
+				f.found.Store(found)
 			}
 			_ = wire.Sleep(ctx, min(findRest*time.Since(began), time.Minute)) // The select sees the end of the context.
 		}
 	}
 }
 
-// run goes level by level, so that its limit cuts off the deepest directories.
-func (s search) run(ctx context.Context) (found []shot, _ error) {
-	var level []shot
+func (s search) run(ctx context.Context) (*findings, error) {
+	found := &findings{owners: s.owners, subdirs: map[string]map[string]uint64{}, visited: map[uint64]bool{}}
+	var owners, ancestors []shot
+	paths := map[string]bool{"/": true}
 	for dir, p := range s.owners {
-		level = append(level, shot{Dir: dir, Path: p})
-	}
-	slices.SortFunc(level, func(a, b shot) int { return strings.Compare(a.Path, b.Path) })
-	for range maxLevels {
-		start := len(found)
-		for _, parent := range level {
-			children, err := s.children(ctx, parent)
-			if err != nil {
-				return nil, err
-			}
-			if found = append(found, children...); len(found) >= maxFound {
-				return found[:maxFound], nil
-			}
+		owners = append(owners, shot{Dir: dir, Path: p})
+		for _, ancestor := range upwards(path.Dir(p)) {
+			paths[ancestor] = true
 		}
-		level = found[start:]
+	}
+	for p := range paths {
+		dir, err := s.FS().Resolve(ctx, p)
+		if unlessRemoved(err) != nil {
+			return nil, err
+		} else if err == nil {
+			ancestors = append(ancestors, shot{Dir: dir.Ino, Path: p})
+		}
+	}
+	if err := s.descend(ctx, found, owners, true); err != nil {
+		return nil, err
+	}
+	if err := s.descend(ctx, found, ancestors, false); err != nil {
+		return nil, err
 	}
 	return found, nil
 }
 
-// children returns the subdirectories that only an ancestor's snapshots hold, unless they are parts of a shot.
-func (s search) children(ctx context.Context, parent shot) (children []shot, _ error) {
-	listed, err := s.listDirs(ctx, client.Node{Ino: parent.Dir})
-	if err != nil || listed.isShot() {
-		return nil, unlessRemoved(err)
+// descend goes level by level, so that its limits cut off the deepest directories. It makes a row
+// of each shot, and of every other directory on the way if they all lie below an owner of snapshots.
+func (s search) descend(ctx context.Context, found *findings, level []shot, belowOwner bool) error {
+	level = slices.DeleteFunc(level, func(start shot) bool { return found.visited[start.Dir] })
+	slices.SortFunc(level, func(a, b shot) int { return strings.Compare(a.Path, b.Path) })
+	for _, start := range level {
+		found.visited[start.Dir] = true
 	}
+	for depth := 0; len(level) > 0; depth++ {
+		var next []shot
+		for _, dir := range level {
+			listed, err := s.listDirs(ctx, client.Node{Ino: dir.Dir})
+			if unlessRemoved(err) != nil {
+				return err
+			}
+			if depth > 0 && (belowOwner || listed.isShot()) {
+				if err := s.addRow(ctx, found, dir); err != nil {
+					return err
+				}
+			}
+			if !listed.isShot() {
+				next = append(next, s.children(found, dir, listed, depth)...)
+			}
+		}
+		level = next
+	}
+	return nil
+}
+
+// children returns the subdirectories that are yet to be listed, as far as the limits allow.
+func (s search) children(found *findings, dir shot, listed listing, depth int) (children []shot) {
+	found.subdirs[dir.Path], found.more = listed.numbers(), found.more || listed.partial
 	for _, sub := range listed.subdirs {
-		if s.owners[sub.Node.Ino] != "" {
-			continue
-		}
-		oldest, _, err := s.SnapshotsAfter(ctx, sub.Node, 0, 1)
-		if unlessRemoved(err) != nil {
-			return nil, err
-		} else if len(oldest) > 0 {
-			children = append(children, shot{Dir: sub.Node.Ino, Path: path.Join(parent.Path, sub.Name), Snapshots: []snapshot{}, FirstHeld: oldest[0].Sequence})
+		switch {
+		case found.visited[sub.Node.Ino]:
+		case depth == maxLevels || len(found.visited) >= maxFound+len(s.owners):
+			found.more = true
+		default:
+			found.visited[sub.Node.Ino] = true
+			children = append(children, shot{Dir: sub.Node.Ino, Path: path.Join(dir.Path, sub.Name), Snapshots: []snapshot{}})
 		}
 	}
-	return children, nil
+	return children
+}
+
+func (s search) addRow(ctx context.Context, found *findings, row shot) error {
+	oldest, _, err := s.SnapshotsAfter(ctx, client.Node{Ino: row.Dir}, 0, 1)
+	if err != nil {
+		return unlessRemoved(err)
+	} else if len(oldest) > 0 {
+		row.FirstHeld = oldest[0].Sequence
+	}
+	found.rows = append(found.rows, &row)
+	return nil
 }
 
 func unlessRemoved(err error) error {
-	if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT) {
+	if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
 	}
 	return err
@@ -131,16 +205,29 @@ func unlessRemoved(err error) error {
 type listing struct {
 	subdirs  []client.Entry
 	pictures int
+	hasTakes bool
+	partial  bool // It has more than maxListed names.
+}
+
+// numbers returns those of the subdirectories, by name.
+func (l listing) numbers() map[string]uint64 {
+	numbers := map[string]uint64{}
+	for _, sub := range l.subdirs {
+		numbers[sub.Name] = sub.Node.Ino
+	}
+	return numbers
 }
 
 func (l *link) listDirs(ctx context.Context, dir client.Node) (listed listing, _ error) {
 	for after, seen, more := "", 0, true; more && seen < maxListed; {
-		page, err := l.List(ctx, dir, after, 0, false)
+		page, err := l.ListNames(ctx, dir, after, 0, false)
 		if err != nil {
 			return listed, err
 		}
 		for _, e := range page.Entries {
 			switch after = e.Name; {
+			case e.Name == take.Declarations:
+				listed.hasTakes = true
 			case e.Name[0] == '.':
 			case e.Node.IsDir():
 				listed.subdirs = append(listed.subdirs, e)
@@ -149,13 +236,14 @@ func (l *link) listDirs(ctx context.Context, dir client.Node) (listed listing, _
 			}
 		}
 		seen, more = seen+len(page.Entries), page.More
+		listed.partial = more
 	}
 	return listed, nil
 }
 
 // isShot only decides which rows the list has. The page can open any directory.
 func (l listing) isShot() bool {
-	return l.pictures >= manyPictures || slices.ContainsFunc(l.subdirs, func(e client.Entry) bool {
+	return l.hasTakes || l.pictures >= manyPictures || slices.ContainsFunc(l.subdirs, func(e client.Entry) bool {
 		return strings.EqualFold(e.Name, "render") || strings.EqualFold(e.Name, "renders")
 	})
 }

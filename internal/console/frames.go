@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -91,7 +90,9 @@ func (t snapshotTree) Earlier(dir string, ino, parent uint64) (earlier []frames.
 		}
 		for _, s := range page {
 			then := then
-			then.dir.Ino = cmp.Or(s.Forerunner, then.dir.Ino)
+			if s.Forerunner != 0 {
+				then.dir = client.Node{Ino: s.Forerunner}
+			}
 			if then.Snapshot, after = s, s.Sequence; s.Sequence < t.snapshot.Sequence {
 				earlier = append(earlier, frames.Snapshot{Tree: newSnapshotTree(t.ctx, then), Snapshot: s})
 			}

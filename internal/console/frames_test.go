@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,7 +42,7 @@ func listedVerdict(t *testing.T, c *console, l *link) frames.Verdict {
 		answer, err = c.shots(t.Context(), l, nil)
 		must(t, err)
 	}
-	return answer.(map[string]any)["shots"].([]*shot)[0].Verdict.Kind
+	return answer.(shotList).Shots[0].Verdict.Kind
 }
 
 // The stores have the frame all along, so that only the shard's word can change the verdict.
@@ -69,7 +71,7 @@ func TestAGivenUpFrameCountsAsDamaged(t *testing.T) {
 		remembered, _ := c.gallery.made.Claim(contents{attr.Node.Ino, attr.Generation, attr.Mtime})
 		c.gallery.made.Fill(remembered, decoded{}, 0, nil)
 		picture := httptest.NewRequest(http.MethodGet, fmt.Sprintf("/?sequence=%d&ino=%d", snapshot.Sequence, attr.Node.Ino), nil)
-		if _, err := c.gallery.picture(ctx, l, picture); err != nil || len(damaged()) > 0 || listedVerdict(t, c, l) != frames.Safe {
+		if _, err := c.gallery.picture(ctx, l, picture); err != nil || len(damaged()) > 0 || listedVerdict(t, c, l) != frames.Complete {
 			t.Fatalf("%v count as damaged from the start, and the picture gives %v", damaged(), err)
 		}
 
@@ -110,7 +112,7 @@ func TestAFrameIsReadWithoutAListingOfItsDirectory(t *testing.T) {
 			must(t, err)
 			return report.Verdict
 		}
-		for i, want := range []frames.Verdict{frames.Unfinished, frames.Safe, frames.Mixed, frames.Mixed} {
+		for i, want := range []frames.Verdict{frames.Unfinished, frames.Complete, frames.Mixed, frames.Mixed} {
 			dir := fmt.Sprint("shot/000", min(i+1, 2))
 			must(t, errors.Join(l.FS().MkdirAll(ctx, dir, 0o755), l.FS().WriteFile(ctx, dir+"/beauty.png", frame.Bytes())))
 			if got := verdict("/", fmt.Sprint(i)); got != want {
@@ -122,4 +124,18 @@ func TestAFrameIsReadWithoutAListingOfItsDirectory(t *testing.T) {
 		unlisted := newSnapshotTree(ctx, subject{link: l, Snapshot: earlier, dir: client.Root})
 		must(t, errors.Join(unlisted.Read("shot/0001/beauty.png", func(frames.File) error { return nil }), unlisted.Probe("shot/0002/beauty.png", 0)))
 	})
+}
+
+func TestOnlyAChangeIsSaidToBeUndecided(t *testing.T) {
+	silent := newConsole(Config{Log: slog.New(slog.DiscardHandler)}, nil).answer(askLimit, func(context.Context, *http.Request) (any, error) {
+		return nil, context.DeadlineExceeded
+	})
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		request, answer := httptest.NewRequest(method, "/", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer ")
+		silent.ServeHTTP(answer, request)
+		if text := answer.Body.String(); !strings.Contains(text, "in time") || strings.Contains(text, "take effect") != (method == http.MethodPost) {
+			t.Errorf("%s gives %s", method, text)
+		}
+	}
 }

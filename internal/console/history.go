@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
-	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/process/users"
@@ -21,24 +19,16 @@ type history struct {
 	Snapshots []snapshot `json:"snapshots"` // Its own and its ancestors', oldest first.
 	Subdirs   []string   `json:"subdirs"`
 	Range     string     `json:"range"` // The one that applies now.
+	HasTakes  bool       `json:"has_takes"`
 	// Basis changes whenever the verdict on one of these snapshots may have.
 	Basis string `json:"basis"`
 }
 
-// typedPath returns the argument "path", from the root.
-func typedPath(r *http.Request) string { return path.Join("/", r.FormValue("path")) }
-
-// historyOf prefers the argument "dir", since JSON cannot carry a path that is not UTF-8.
+// historyOf gets the argument "dir" only for a path that is not UTF-8, which JSON cannot carry.
 func (c *console) historyOf(ctx context.Context, l *link, r *http.Request) (any, error) {
-	ino, err := strconv.ParseUint(r.FormValue("dir"), 10, 64)
-	dir := client.Node{Ino: ino}
-	if err != nil {
-		dir, err = l.FS().Resolve(ctx, typedPath(r))
-	}
+	dir, err := l.dirOf(ctx, r)
 	if err != nil {
 		return nil, err
-	} else if dir.ReadOnly() || !dir.IsDir() {
-		return nil, syscall.ENOTDIR
 	}
 	h, names := history{Dir: dir.Ino, Path: typedPath(r), Snapshots: []snapshot{}, Subdirs: []string{}}, users.Names{}
 	holders, err := l.Snapshots(ctx, dir)
@@ -52,6 +42,7 @@ func (c *console) historyOf(ctx context.Context, l *link, r *http.Request) (any,
 	if err != nil {
 		return nil, err
 	}
+	h.HasTakes = listed.hasTakes
 	for _, sub := range listed.subdirs {
 		h.Subdirs = append(h.Subdirs, sub.Name)
 	}

@@ -48,7 +48,7 @@ func TestASupervisorReviewsHerShow(t *testing.T) {
 	if again := server.start(); again != address {
 		t.Fatalf("the address %s has become %s", address, again)
 	}
-	b.await("#verdict", "Safe to review")
+	b.await("#verdict", "Complete")
 	check(t, s.fs.Rmdir(t.Context(), show+"/.snap/dailies"))
 	b.reload()
 	b.await("#absent", "has been deleted")
@@ -131,10 +131,10 @@ func (s *server) stop() {
 }
 
 func testEveryShotHasItsVerdict(t *testing.T, b *browser, s *studio) {
-	b.await(rowOf(show+"/sq10/sh010"), "\nReady")
+	b.await(rowOf(show+"/sq10/sh010"), "\nComplete")
 	b.await(rowOf(show+"/sq10/sh020"), "Not ready")
 	b.await(rowOf(show), "Not ready")
-	b.await(rowOf(long), "\nReady")
+	b.await(rowOf(long), "\nComplete")
 	if rows := b.on("#rows", "e.innerText").(string); strings.Contains(rows, "secret") || strings.Contains(rows, "render") {
 		t.Errorf("the list has %q", rows)
 	}
@@ -147,7 +147,7 @@ func testEveryShotHasItsVerdict(t *testing.T, b *browser, s *studio) {
 	// The snapshot inherits this range from above, so both verdicts must follow it.
 	b.click(rowOf(long))
 	b.await("#shot-path", "sh990")
-	b.await("#verdict", "Safe to review")
+	b.await("#verdict", "Complete")
 	s.declare(show, "1-4")
 	b.await(rowOf(long), "Not ready")
 	b.await("#verdict", "Not ready")
@@ -201,8 +201,8 @@ func testSettingARange(b *browser) {
 	b.write("[name=range]", " 1 - 11 X 2 ")
 	b.press("Enter")
 	b.await("#frames", "1-11x2")
-	b.await("#verdict", "Safe to review")
-	b.await(rowOf(show+"/sq10/sh020"), "\nReady")
+	b.await("#verdict", "Complete")
+	b.await(rowOf(show+"/sq10/sh020"), "\nComplete")
 }
 
 // The address changes at once, but the page hears of that only after it has got the answer about the old view.

@@ -14,12 +14,12 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// shot is a row of the page's list: a directory that has snapshots, or one that only those of an ancestor hold.
+// shot is a row of the page's list: a directory that has snapshots, one below such a directory, or a shot elsewhere.
 type shot struct {
 	Dir       uint64     `json:"dir,string"` // Too large for JavaScript's numbers.
 	Path      string     `json:"path"`
 	Snapshots []snapshot `json:"snapshots"` // Its own, oldest first.
-	// FirstHeld is set if it has none of its own. It is the sequence of the oldest that holds it.
+	// FirstHeld is the sequence of the oldest snapshot that holds it, if there is one and it has none of its own.
 	FirstHeld uint64   `json:"first_held,omitempty"`
 	Verdict   *verdict `json:"verdict"` // Nil while it is not known.
 }
@@ -36,16 +36,27 @@ type snapshot struct {
 	Undo bool `json:"undo"`
 }
 
+// shotList is the answer to the page's poll.
+type shotList struct {
+	Shots []*shot `json:"shots"`
+	// Searching means that directories have come or moved since the last search, so shots may be missing for now.
+	Searching bool `json:"searching"`
+	More      bool `json:"more"` // The search has met one of its limits.
+}
+
 func (c *console) shots(ctx context.Context, l *link, _ *http.Request) (any, error) {
 	owners, err := l.catalog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	below, more := c.finder.below(l, owners)
-	all := append(owners, below...)
-	slices.SortFunc(all, func(a, b *shot) int { return slices.Compare(strings.Split(a.Path, "/"), strings.Split(b.Path, "/")) })
-	c.checker.apply(l, all, c.basesOf(ctx, l, all))
-	return map[string]any{"shots": all, "more": more}, nil
+	above := ancestry{}
+	list, err := c.finder.list(ctx, l, owners, above)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(list.Shots, func(a, b *shot) int { return slices.Compare(strings.Split(a.Path, "/"), strings.Split(b.Path, "/")) })
+	c.checker.apply(l, list.Shots, c.basesOf(ctx, l, list.Shots, above))
+	return list, nil
 }
 
 // catalog returns the directories that have snapshots of their own.

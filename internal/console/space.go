@@ -49,7 +49,7 @@ func space(ctx context.Context, l *link, r *http.Request) (any, error) {
 
 // waysFrom gives only names, for a directory on the way to the subtrees of a limited credential.
 func waysFrom(ctx context.Context, l *link, dir client.Node) (spaceAnswer, error) {
-	page, err := l.List(ctx, dir, "", largestShown, false)
+	page, err := l.ListNames(ctx, dir, "", largestShown, false)
 	answer := spaceAnswer{Subdirs: []client.SubdirSize{}, Count: len(page.Entries), More: page.More}
 	for _, entry := range page.Entries {
 		answer.Subdirs = append(answer.Subdirs, client.SubdirSize{Name: entry.Name})

@@ -3,9 +3,9 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -24,9 +24,23 @@ const (
 	retryAfter = 20 * time.Second
 	// recheckAfter is the same for a verdict. It bounds the life of one whose basis has missed a change.
 	recheckAfter = 15 * time.Minute
+)
 
-	// outdated replaces the verdict "safe" if a directory below has a newer snapshot, which may say otherwise.
+// The console's own verdicts.
+const (
+	// safe and unsafe are those on a shot with takes. What is said of "complete" below holds for safe too.
+	safe   frames.Verdict = "safe"
+	unsafe frames.Verdict = "unsafe"
+	// partlySafe means that the snapshot is that of a safe take, and that a take of other outputs is not safe in it.
+	partlySafe frames.Verdict = "partly_safe"
+	// outdated replaces "complete" if a directory below has a newer snapshot, which may say otherwise.
 	outdated frames.Verdict = "outdated"
+	// changed replaces it if the live shot is no longer what the snapshot has.
+	changed frames.Verdict = "changed"
+	// ambiguous means that another directory had the shot's path in the snapshot.
+	ambiguous frames.Verdict = "ambiguous"
+	// noSnapshot means that none holds the shot.
+	noSnapshot frames.Verdict = "no_snapshot"
 )
 
 // verdict is that on the newest snapshot that holds a shot, which may be an ancestor's.
@@ -43,11 +57,13 @@ type check struct {
 	names   uint64
 	verdict *verdict
 	due     time.Time
+
+	compared comparison // The latest, if the verdict is "complete".
 }
 
 // checker reaches the verdicts in the background, one shot at a time, and only while somebody looks.
 type checker struct {
-	wake chan *link
+	wake, wakeComparing chan *link
 
 	mu     sync.Mutex
 	checks map[basis]*check
@@ -73,18 +89,62 @@ func (c *checker) apply(l *link, shots []*shot, bases map[*shot]basis) {
 	checks := map[basis]*check{}
 	for s, b := range bases {
 		checks[b] = cmp.Or(c.checks[b], &check{basis: b})
-		if s.Verdict = checks[b].verdict; s.Verdict != nil && s.Verdict.Kind == frames.Safe && newestWithin[s.Path] > s.Verdict.Sequence {
-			s.Verdict = &verdict{s.Verdict.Sequence, outdated, "It is safe to review, but a directory in it has a newer snapshot."}
-		}
+		s.Verdict = checks[b].shown(newestWithin[s.Path], len(bases))
 	}
+	passUpUnsafe(shots)
 	c.checks, c.asked = checks, time.Now()
-	select {
-	case c.wake <- l:
-	default:
+	for _, wake := range []chan *link{c.wake, c.wakeComparing} {
+		select {
+		case wake <- l:
+		default:
+		}
 	}
 }
 
+// passUpUnsafe keeps a directory from being shown as ready above a shot whose takes are not. Its own verdict knows nothing of those.
+func passUpUnsafe(shots []*shot) {
+	unsafeWithin := map[string]string{}
+	for _, s := range shots {
+		if s.Verdict != nil && (s.Verdict.Kind == unsafe || s.Verdict.Kind == partlySafe) {
+			for _, p := range upwards(s.Path) {
+				unsafeWithin[p] = s.Path
+			}
+		}
+	}
+	for _, s := range shots {
+		if below := unsafeWithin[s.Path]; below != "" && s.Verdict.isReady() {
+			s.Verdict = &verdict{s.Verdict.Sequence, unsafe, below + " has takes that are not safe."}
+		}
+	}
+}
+
+// shown returns the verdict for the list, or nil. It is "complete" only if the live shot has lately been found unchanged.
+func (k *check) shown(newestWithin uint64, shots int) *verdict {
+	if !k.verdict.isReady() {
+		return k.verdict
+	}
+	sequence, last := k.verdict.Sequence, k.compared
+	switch {
+	case newestWithin > sequence:
+		return &verdict{sequence, outdated, "It is ready, but a directory in it has a newer snapshot."}
+	case last.sequence != sequence:
+		return nil
+	case last.err != nil:
+		return &verdict{Why: explain(last.err).text}
+	case last.differs:
+		return &verdict{sequence, changed, "Its newest snapshot is ready, but the shot has been changed or rolled back since."}
+	case time.Since(last.at) > comparisonLife*compareEvery(shots):
+		return nil
+	}
+	return k.verdict
+}
+
+func (v *verdict) isReady() bool { return v != nil && (v.Kind == frames.Complete || v.Kind == safe) }
+
 func (c *checker) run(ctx context.Context) {
+	var comparing sync.WaitGroup
+	defer comparing.Wait()
+	comparing.Go(func() { c.compareAll(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -118,38 +178,70 @@ func (c *checker) next() (best *check) {
 func (c *checker) advance(ctx context.Context, l *link, k *check) {
 	ctx, cancel := context.WithTimeout(ctx, checkLimit)
 	defer cancel()
-	sequence, report, err := surveyNewest(ctx, l, k.basis, !k.listed)
+	found, names, err := judgeNewest(ctx, l, k.basis, !k.listed)
+	var compared comparison
+	if err == nil && found.isReady() {
+		compared = compareWithLive(ctx, l, k.dir, found.Sequence)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case err != nil:
 		k.verdict, k.due = &verdict{Why: explain(err).text}, time.Now().Add(retryAfter)
-	case !k.listed && (report.Verdict != frames.Unfinished || report.LacksOnlyEmptied()):
-		k.listed, k.names = true, report.Names
+	case found == nil:
+		k.listed, k.names = true, names
 	default:
-		why := slices.Concat(report.Faults(), report.Mixtures(), report.Unchecked, []string{""})[0]
-		k.verdict, k.due = &verdict{sequence, report.Verdict, why}, time.Now().Add(recheckAfter)
+		k.verdict, k.due, k.compared = found, time.Now().Add(recheckAfter), compared
 	}
 }
 
-// surveyNewest looks at the newest snapshot that holds a shot. The shot may be younger than its ancestor's.
-func surveyNewest(ctx context.Context, l *link, b basis, namesOnly bool) (sequence uint64, _ *frames.Report, _ error) {
-	dir := client.Node{Ino: b.dir}
-	holders, err := l.Snapshots(ctx, dir)
+// judgeNewest looks at the newest snapshot that holds a shot. The shot may be younger than its ancestor's.
+// With namesOnly it returns no verdict, but the number of names, if the frames have to be read.
+func judgeNewest(ctx context.Context, l *link, b basis, namesOnly bool) (_ *verdict, names uint64, _ error) {
+	s := subject{link: l, dir: client.Node{Ino: b.dir}}
+	holders, err := l.Snapshots(ctx, s.dir)
 	if err != nil || len(holders) == 0 {
-		return 0, nil, cmp.Or[error](err, syscall.ENOENT)
+		return &verdict{Kind: noSnapshot, Why: "No snapshot holds it. Take one to have it checked."}, 0, err
 	}
 	if plain := slices.DeleteFunc(slices.Clone(holders), func(s client.Snapshot) bool { return s.IsUndo() || s.Remains }); len(plain) > 0 {
 		holders = plain
 	}
-	newest, pace := holders[len(holders)-1], time.NewTicker(checkStep)
+	s.Snapshot = holders[len(holders)-1]
+	isAmbiguous, err := l.HasPredecessor(ctx, s.dir, s.Snapshot)
+	if err == nil { // The verdict is kept for the path in the basis, so that must be the one which was just judged.
+		err = l.checkPath(ctx, s.dir, b.path)
+	}
+	if err != nil || isAmbiguous {
+		return &verdict{s.Sequence, ambiguous, "Another directory had its path in its newest snapshot. Take a new one."}, 0, err
+	}
+	return judge(ctx, s, namesOnly)
+}
+
+// errNamesOnly ends the check of takes where it would read frames.
+var errNamesOnly = errors.New("the frames are to be read later")
+
+// judge goes by the shot's takes if it has any, as the command does.
+func judge(ctx context.Context, s subject, namesOnly bool) (_ *verdict, names uint64, _ error) {
+	pace := time.NewTicker(checkStep)
 	defer pace.Stop()
-	goOn := func(names uint64) error {
-		if <-pace.C; names > maxChecked {
-			return frames.ErrEnough
+	step := func(reading bool) error {
+		if reading && namesOnly {
+			return errNamesOnly
 		}
+		<-pace.C
 		return ctx.Err()
 	}
-	report, err := frames.Survey(newSnapshotTree(ctx, subject{link: l, Snapshot: newest, dir: dir}), frames.Options{NamesOnly: namesOnly, GoOn: goOn})
-	return newest.Sequence, report, err
+	found, err := verdictOnTakes(ctx, s, step)
+	if errors.Is(err, errNamesOnly) {
+		return nil, 0, nil
+	} else if err != nil || found != nil {
+		return found, 0, err
+	}
+	report, err := frames.Survey(newSnapshotTree(ctx, s), frames.Options{NamesOnly: namesOnly, GoOn: upTo(maxChecked, step)})
+	if err != nil {
+		return nil, 0, err
+	} else if namesOnly && (report.Verdict != frames.Unfinished || report.LacksOnlyEmptied()) {
+		return nil, report.Names, nil
+	}
+	return &verdict{s.Sequence, report.Verdict, cmp.Or(slices.Concat(report.Faults(), report.Mixtures(), report.Unchecked)...)}, 0, nil
 }

@@ -30,6 +30,8 @@ const (
 const (
 	maxSubtrees = 64
 	maxURI      = 32 << 10
+	// maxRenewableURI lets two fit, since a node that has been renewed also shows its first credential.
+	maxRenewableURI = 20 << 10
 )
 
 var validName = regexp.MustCompile(`^[[:alnum:]][[:alnum:]._@-]{0,63}$`)
@@ -127,6 +129,15 @@ func (g Grant) check() error {
 		return fmt.Errorf("a %s cannot be limited to reading", g.Role)
 	case len(g.Subtrees) > maxSubtrees || len(g.Paths) != len(g.Subtrees) || len(g.uri().RawQuery) > maxURI:
 		return fmt.Errorf("a credential may have %d subtrees, whose paths must fit in %d KiB", maxSubtrees, maxURI>>10)
+	}
+	return nil
+}
+
+// CheckRenewable fails if a running node could not exchange a credential with this grant for another like it.
+func (g Grant) CheckRenewable() error {
+	if size := len(g.uri().RawQuery); size > maxRenewableURI {
+		return fmt.Errorf("the paths of these subtrees take %d bytes, and a credential with over %d KiB cannot be renewed while its mounts run: "+
+			"give fewer subtrees, or a directory above them", size, maxRenewableURI>>10)
 	}
 	return nil
 }

@@ -22,13 +22,15 @@ const (
 	Two Level = 2
 	// Three is the first that a running cluster is raised to.
 	Three Level = 3
+	// Four is the first whose release does not serve at Two.
+	Four Level = 4
 
 	// newest is the level of this release.
-	newest = Three
+	newest = Four
 
 	// Lowest and Highest bound the levels at which this program serves. It replays the log of a
-	// level before Two, and raises that before it serves. Later levels are raised by an operator.
-	Lowest  = Two
+	// lower one, and raises that before it serves. Later levels are raised by an operator.
+	Lowest  = Three
 	Highest = newest + madeUpLevels
 )
 

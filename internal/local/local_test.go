@@ -8,7 +8,7 @@ import (
 )
 
 func TestClustersThatAreDownKeepTheirPorts(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
+	keepClaimsIn(t, t.TempDir())
 	// Enough of them that choosing at random would collide.
 	taken := map[string]bool{}
 	for range 40 {

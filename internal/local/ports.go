@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -27,6 +26,9 @@ const (
 	usualEnd, fewestPorts = 32768, 1024
 )
 
+// claimsDir does not follow TMPDIR, since ports belong to the whole machine. Tests replace it.
+var claimsDir = "/tmp/realmfs-ports"
+
 // ownerLimit is how long the directory of another cluster has to answer.
 const ownerLimit = 2 * time.Second
 
@@ -43,7 +45,7 @@ func endPort(outgoing []byte) int {
 // owner. That a port is free does not show that no cluster needs it, so each
 // block is also claimed by a symbolic link, which counts while its owner exists.
 func claimPorts(count int, owner string, save func(first int) error) error {
-	claims := filepath.Join(os.TempDir(), "realmfs-ports")
+	claims := claimsDir
 	if os.Mkdir(claims, 0o700) == nil {
 		if err := os.Chmod(claims, 0o777|os.ModeSticky); err != nil {
 			return err
@@ -180,18 +182,25 @@ func mayExist(owner string) bool {
 
 func blockIsFree(first int) bool {
 	for port := first; port < first+portBlock; port++ {
-		// A child that is being started would keep a copy of the socket for a moment.
-		syscall.ForkLock.RLock()
-		listener, err := net.Listen("tcp", loopback(port))
-		if err == nil {
-			err = listener.Close()
-		}
-		syscall.ForkLock.RUnlock()
-		if err != nil {
+		if !isFree(port) {
 			return false
 		}
 	}
 	return true
+}
+
+// isFree binds a port as a node would, but does not listen. So it fails if the
+// port has a listener, and keeps nobody from becoming one meanwhile.
+func isFree(port int) bool {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(socket)
+	if err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
+		return false
+	}
+	return unix.Bind(socket, &unix.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}) == nil
 }
 
 // lockDir waits until no other process holds a cluster's directory. The lock is on a

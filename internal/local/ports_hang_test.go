@@ -9,7 +9,7 @@ import (
 
 func TestAClusterOnAFileSystemThatHangsKeepsItsPortsAndHoldsUpNoOther(t *testing.T) {
 	tmp := t.TempDir()
-	t.Setenv("TMPDIR", tmp)
+	keepClaimsIn(t, tmp)
 	defer func() { statOwner = os.Stat }()
 	synctest.Test(t, func(t *testing.T) {
 		statOwner = func(string) (os.FileInfo, error) {

@@ -2,14 +2,61 @@ package local
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 )
+
+func keepClaimsIn(t *testing.T, dir string) {
+	usual := claimsDir
+	claimsDir = filepath.Join(dir, "realmfs-ports")
+	t.Cleanup(func() { claimsDir = usual })
+}
+
+// claimBlock returns the first of some ports that are this test's until it ends.
+func claimBlock(t *testing.T) (first int) {
+	if err := claimPorts(portBlock, t.TempDir(), func(port int) error { first = port; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	return first
+}
+
+func TestClustersWithDifferentTemporaryDirectoriesSeeEachOthersClaims(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	if links, _ := filepath.Glob("/tmp/realmfs-ports/" + strconv.Itoa(claimBlock(t)) + ".*"); len(links) == 0 {
+		t.Error("the claim is not where all clusters look")
+	}
+}
+
+// Whoever looks may not know the claim: a container can share the network, but not /tmp.
+func TestLookingAtAPortKeepsNoNodeFromListeningThere(t *testing.T) {
+	port := claimBlock(t)
+	var looker sync.WaitGroup
+	var looks atomic.Int64
+	defer looker.Wait()
+	looker.Go(func() {
+		for looks.Add(1) < 2000 {
+			blockIsFree(port)
+		}
+	})
+	for done := false; !done; done = looks.Load() >= 2000 {
+		listener, err := net.Listen("tcp", loopback(port+portBlock-1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		free := blockIsFree(port)
+		if listener.Close(); free {
+			t.Fatal("a port with a listener counts as free")
+		}
+	}
+}
 
 func TestPortsStayBelowThoseOfOutgoingConnections(t *testing.T) {
 	for outgoing, want := range map[string]int{"32768\t60999\n": 32768, "16384\t32767\n": 16384, "1024\t65535\n": usualEnd, "": usualEnd} {
@@ -20,10 +67,10 @@ func TestPortsStayBelowThoseOfOutgoingConnections(t *testing.T) {
 }
 
 func TestAClusterThatIsStuckWhileItClaimsPortsHoldsUpNoOther(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
+	keepClaimsIn(t, t.TempDir())
 	const count = 4 * portBlock
 	err := claimPorts(count, "not there yet", func(stuck int) error {
-		claims := filepath.Join(os.TempDir(), "realmfs-ports")
+		claims := claimsDir
 		if claimed, err := claimRun(claims, stuck+portBlock, 1, "other", func(int) error { return nil }); claimed || err != nil {
 			t.Errorf("ports that are being claimed were not passed over: %v", err)
 		}
@@ -36,8 +83,8 @@ func TestAClusterThatIsStuckWhileItClaimsPortsHoldsUpNoOther(t *testing.T) {
 
 // Otherwise a third cluster, in the first one's namespace, could get the same ports.
 func TestAClaimIsNotTakenForStaleFromAnotherNetworkNamespace(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	claims := filepath.Join(os.TempDir(), "realmfs-ports")
+	keepClaimsIn(t, t.TempDir())
+	claims := claimsDir
 	err := claimPorts(1, "not there yet", func(port int) error {
 		done := make(chan error)
 		go func() {
@@ -65,7 +112,7 @@ func TestAnotherUsersClaimsCountOnlyWhileTheirClustersExist(t *testing.T) {
 		t.Skip("only root can act as two users")
 	}
 	tmp := t.TempDir()
-	t.Setenv("TMPDIR", tmp)
+	keepClaimsIn(t, tmp)
 	claims, cluster := filepath.Join(tmp, "realmfs-ports"), filepath.Join(tmp, "cluster")
 	err := errors.Join(os.Chmod(filepath.Dir(tmp), 0o755), os.Chmod(tmp, 0o755), os.WriteFile(cluster, nil, 0o600),
 		os.Mkdir(claims, 0o700), os.Chmod(claims, 0o777|os.ModeSticky))
@@ -94,7 +141,7 @@ func TestAnotherUsersClaimsCountOnlyWhileTheirClustersExist(t *testing.T) {
 // Other users cannot tell that a claim is stale if its cluster was in a private directory.
 func TestAUserRemovesAllOfItsStaleClaims(t *testing.T) {
 	tmp := t.TempDir()
-	t.Setenv("TMPDIR", tmp)
+	keepClaimsIn(t, tmp)
 	for range 20 {
 		if err := claimPorts(1, filepath.Join(tmp, "removed"), func(int) error { return nil }); err != nil {
 			t.Fatal(err)

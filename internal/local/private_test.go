@@ -54,7 +54,7 @@ func TestUpRefusesWhatAnotherUserControls(t *testing.T) {
 
 func TestPortsAreNotClaimedThroughALink(t *testing.T) {
 	tmp, victim := t.TempDir(), t.TempDir()
-	t.Setenv("TMPDIR", tmp)
+	keepClaimsIn(t, tmp)
 	if err := os.Symlink(victim, filepath.Join(tmp, "realmfs-ports")); err != nil {
 		t.Fatal(err)
 	}

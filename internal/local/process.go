@@ -130,6 +130,9 @@ func (c *Cluster) Start(node Node) error {
 	return nil
 }
 
+// OwnUserVariable tells a mount that all its servers are run by its own user.
+const OwnUserVariable = "REALMFS_OWN_USER_ONLY"
+
 func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	// An empty credential keeps one in the environment from counting.
 	args := []string{string(node.Kind), "--metas", strings.Join(c.Layout.Metas, ","), "--credential=" + c.credentialOf(node)}
@@ -174,7 +177,7 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 		return nil, err
 	}
 	cmd = exec.Command(binary, args...)
-	cmd.Args[0] = "realmfs"
+	cmd.Args[0], cmd.Env = "realmfs", append(os.Environ(), OwnUserVariable+"=1")
 	return cmd, nil
 }
 

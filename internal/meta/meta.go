@@ -57,6 +57,8 @@ type Config struct {
 	ReplaceAfter time.Duration
 	// OutAfter is how long a store may be silent before its data is copied elsewhere.
 	OutAfter time.Duration
+	// GradualFrom is for simulations, whose rollbacks are small. It is from how many edits those switch gradually, or 0 for the default.
+	GradualFrom int
 	// HandOverLimit is how long the node may go on, once the context has ended, to
 	// pass the groups that it leads to others.
 	HandOverLimit time.Duration
@@ -113,15 +115,16 @@ type node struct {
 	router *wire.Router
 	listed bool        // It has seen itself on the roster since the process began.
 	afar   atomic.Bool // Another crew's group may have no leader.
+	slow   atomic.Bool // Another node may lead a group that is slow.
 }
 
 func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	endpoint := wire.NewNode(n.Network)
 	n.router = wire.NewRouter(endpoint, n.Metas, &pb.Cluster{})
 	line := timeline.Serve(n.router, n.Log, timeline.Config{
-		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: n.ReplaceAfter, OutAfter: n.OutAfter,
+		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: n.ReplaceAfter, OutAfter: n.OutAfter, GradualFrom: n.GradualFrom,
 	})
-	shards := shard.Serve(n.router, n.outage, n.Log)
+	shards := shard.Serve(n.router, n.trouble, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh, Contacts: n.Metas,
 		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Era: n.era, Log: n.Log,
@@ -199,7 +202,9 @@ func (n *node) keepReporting(ctx context.Context) error {
 			n.router.OutwaitStrangers() // Its groups call others on behalf of clients, who would take a refusal for final.
 		}
 		recovering, err := n.report(ctx)
-		if err != nil && !wire.Passing(err) && !listed && ctx.Err() == nil {
+		if errors.Is(err, wire.ErrUnfinishedUpgrade) {
+			return err
+		} else if err != nil && !wire.Passing(err) && !listed && ctx.Err() == nil {
 			return fmt.Errorf("joining the cluster: %w", err)
 		}
 		// A failure stops the host.
@@ -228,6 +233,7 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 		status, err := n.host.Status(ctx, nil)
 		recovering = err != nil || status.Recovering
 		report := &pb.MetaReport{Address: n.Advertise, Tenure: status.GetTenure(), Recovering: recovering, Join: !n.listed}
+		report.Slow = n.leadsSlowGroup()
 		report.Copying, report.Copied = n.host.Copying()
 		report.Stranded, report.Program = n.host.Stranded(), wire.ThisProgram()
 		if known.Id != 0 {
@@ -247,9 +253,24 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 		// The roster comes first, or an heir that has just got its seat would drop its copy. A failure stops the host.
 		_ = n.host.Learn(context.WithoutCancel(ctx), n.router.Cluster())
 		n.host.CopyAhead(reply.Copy)
+		n.host.SetCrowd(reply.Sessions)
+		err = n.router.CheckServerLevels(ctx)
 	}
 	n.afar.Store(len(n.router.Cluster().Crews) > 1 && (err != nil || reply.Outage))
+	n.slow.Store(err != nil || reply.Slow)
 	return recovering, err
+}
+
+func (n *node) trouble() shard.MetaTrouble {
+	return shard.MetaTrouble{Outage: n.outage(), Slow: n.slow.Load() || n.leadsSlowGroup()}
+}
+
+func (n *node) leadsSlowGroup() bool {
+	crew, _ := roster.Seat(n.host.Roster(), n.Advertise)
+	return slices.ContainsFunc(crew.GetGroups(), func(id uint32) bool {
+		group := n.host.Group(realm.Shard(id))
+		return group != nil && group.Slow()
+	})
 }
 
 // outage reports whether some group may have no leader, or one that commits nothing.

@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
@@ -15,8 +14,8 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
-// The kernel enforces ACLs. It forgets a node's ACL whenever it asks for the node's attributes or is told to drop them,
-// and asks for it when it next checks a caller who is not the owner. So the mode and the ACL come in two requests.
+// The kernel enforces ACLs. It may keep none of a live node (preventCachingOfACL),
+// so it asks for it whenever it checks a caller who is not the owner. So the mode and the ACL come in two requests.
 // The mode's group bits are the mask if there is an ACL, and the group's rights if there is none. This file
 // therefore keeps the kernel from judging by a mode that goes with an ACL while it believes that there is none.
 
@@ -85,26 +84,45 @@ func (r *request) dropOvertakenACL(request uint64, attr client.Attr) {
 	})
 }
 
-// hasNoACL answers the kernel's request for an access ACL without the client, if the node has never had one.
-func (f *fileSystem) hasNoACL(in *fuse.InHeader) bool {
-	state := &f.table.Node(in.NodeId).acl
-	for last := uint64(0); last < in.Unique && !state.lastAsked.CompareAndSwap(last, in.Unique); {
-		last = state.lastAsked.Load()
+// preventCachingOfACL precedes every answer about an ACL. The kernel keeps no answer that an invalidation has crossed.
+// It would otherwise give getxattr the old ACL of a node that is reached with no lookup: a mount point, or a descriptor's file.
+// An ACL in a snapshot never changes.
+func (f *fileSystem) preventCachingOfACL(n *node) {
+	if n.ID.Snapshot == 0 {
+		n.permissions.betweenHandOvers(func() { f.forgetAttr(n) })
 	}
-	return state.told.Load() == nil
 }
 
-// accessACL is for a node that has had one. It asks the client, since concurrent answers may be told in any order.
+func (s *aclState) noteAsked(request uint64) {
+	for last := uint64(0); last < request && !s.lastAsked.CompareAndSwap(last, request); {
+		last = s.lastAsked.Load()
+	}
+}
+
+// freshnessOfACL tells a program's getxattr, which may have asked for nothing else, from
+// a check of permissions, which has just asked for the attributes.
+func (r *request) freshnessOfACL() client.Freshness {
+	if r.node.ID.Snapshot != 0 || r.node.claim != nil {
+		return client.Recent
+	}
+	call := r.ownWalker().watch.SystemCall(r.caller.Pid)
+	if call.ReadsXattr() || (call == caller.Unknown || call.MayBeNarrow) && !isOwnThread(r.caller.Pid) {
+		return client.Latest
+	}
+	return client.Recent
+}
+
+// accessACL asks the client about a node that has had one, since concurrent answers may be told in any order.
 func (r *request) accessACL() (list acl.List, err error) {
-	id := r.node.ID
+	id, fresh := r.node.ID, r.freshnessOfACL()
 	var attr client.Attr
 	switch {
-	case id.Snapshot != 0:
+	case id.Snapshot != 0, fresh == client.Recent && r.node.acl.told.Load() == nil:
 		return r.node.acl.latest(), nil
 	case id.IsDir():
-		attr, _, err = r.client.StatDir(r.ctx, client.Node{Ino: id.Ino}, client.Recent)
+		attr, _, err = r.client.StatPlace(r.xattrContext(), id.Live(), fresh)
 	default:
-		attr, err = r.client.Stat(r.ctx, id, client.Recent)
+		attr, err = r.client.Stat(r.xattrContext(), id, fresh)
 	}
 	if isGone(err) { // It may still be somebody's working directory.
 		return r.node.acl.latest(), nil
@@ -128,9 +146,6 @@ func (r *request) mayJudgeByOldMask(mode uint32) (may bool) {
 	r.forgetAttr(r.node) // The answer is for this caller alone, so the kernel must not keep it.
 	if isOwner {         // Her checks read no ACL.
 		return false
-	} else if !caller.IsVisible(r.caller.Pid) {
-		reads, _ := r.ask(briefly, func(t caller.Thread) bool { return t.Call().ReadsXattr() })
-		return !reads
 	}
 	var watch caller.Watch
 	defer watch.Close()
@@ -138,15 +153,12 @@ func (r *request) mayJudgeByOldMask(mode uint32) (may bool) {
 }
 
 func (r *request) getACL(name string) (value []byte, err error) {
+	r.preventCachingOfACL(r.node)
 	var list acl.List
 	if name == acl.AccessName {
 		list, err = r.accessACL()
-		r.noteACLSource(true)
 	} else if r.node.ID != madeUp {
-		list, err = withinMaxAge(r, func(fresh client.Freshness) (acl.List, error) {
-			_, inherited, err := r.client.ACLs(r.ctx, r.node.ID, fresh)
-			return inherited, err
-		})
+		_, list, err = r.client.ACLs(r.xattrContext(), r.node.ID, r.freshnessOfACL())
 	}
 	if err == nil && list == "" {
 		err = syscall.ENODATA

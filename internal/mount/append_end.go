@@ -1,19 +1,22 @@
 package mount
 
 import (
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // This file keeps track of the offsets that the kernel may have given to an append (append.go).
 
 // growthPatience bounds the wait for the end of a growth, since the waiter itself or a stalled write may hold the node's lock.
 const growthPatience = time.Second
+
+// maxFormerEnds bounds runs.formerEnds.
+const maxFormerEnds = 32
 
 // growth lasts from when the mount raises the kernel's size until it has seen the node's lock change hands.
 // An append that was under way at the start has taken its offset from the former size.
@@ -25,7 +28,7 @@ type growth struct {
 	over      chan struct{}
 }
 
-// ownWrites is how far this node's writes have reached since its last truncation, and since the file has had a basis.
+// ownWrites is how far this node's own writes and resizes have left the file reaching, since that has had a basis.
 // The kernel's size is no less, whatever a stat that has crossed one of them has said.
 type ownWrites struct {
 	end   uint64
@@ -35,9 +38,15 @@ type ownWrites struct {
 // endEstimate is what the mount knows of the size from which a piece may have taken its offset.
 type endEstimate struct {
 	low, latest uint64 // They differ during a growth.
+	isFormer    bool   // The piece begins at one of runs.formerEnds.
 	resized     bool   // The kernel has been told another size since the piece before.
 	own         ownWrites
 	ofAppend    uint64 // Where the piece before has ended, if that may have been an append's. Otherwise it is 0.
+}
+
+// includes reports whether an append can have taken the piece's offset from the kernel's size.
+func (end endEstimate) includes(offset uint64) bool {
+	return offset >= end.low && (offset <= end.latest || end.isFormer)
 }
 
 // isUncovered is for delivery.isUncovered.
@@ -50,10 +59,11 @@ func (end endEstimate) isContinuedBy(in *fuse.WriteIn) bool {
 }
 
 // endBefore also notes where a piece ends.
-func (all *runs) endBefore(pieceEnd uint64) endEstimate {
+func (all *runs) endBefore(offset, pieceEnd uint64) endEstimate {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	end := endEstimate{low: all.size, latest: all.size, resized: all.resized, own: all.own, ofAppend: all.appendEnd}
+	end.isFormer = len(all.formerEnds) > 0 && len(all.formerEnds.Gaps(spans.Of(offset, offset+1))) == 0
 	if all.growth != nil {
 		end.low = min(end.low, all.growth.from)
 	}
@@ -75,9 +85,26 @@ func (all *runs) noteShortOf(pieceEnd, size uint64) {
 	defer all.mu.Unlock()
 	if all.size == pieceEnd {
 		all.size = size
+	} else if all.size < size { // The kernel may have ignored a size that it was told meanwhile.
+		all.addFormerEndLocked(size)
+	} else if all.size > size && all.growth == nil { // So it may a greater one, which no growth stands for.
+		all.addFormerEndLocked(all.size)
+		all.size = size
 	}
 	if all.growth != nil {
 		all.growth.from = min(all.growth.from, size)
+	}
+}
+
+// noteOffered is noteSize for an answer, which the kernel may ignore, or take late. So a greater size that it is not
+// sure to have is only one more at which an append may begin. The present one stays until a growth has replaced it.
+func (all *runs) noteOffered(size uint64, isUnsure bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	present := all.size
+	if all.noteSizeLocked(size); isUnsure && size > present {
+		all.size = present
+		all.addFormerEndLocked(size)
 	}
 }
 
@@ -88,36 +115,90 @@ func (all *runs) noteAtLeast(size uint64) {
 	all.size = max(all.size, size)
 }
 
-// noteWritten follows a piece that has been accepted.
+// noteWritten follows a piece that has been accepted. An open for writing counts as one that ends at 0.
 func (all *runs) noteWritten(end uint64, basis client.Basis) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if basis != all.own.basis || end > all.own.end {
 		all.own = ownWrites{end, basis}
 	}
+	if len(all.formerEnds) > 0 {
+		all.formerEnds.Remove(spans.Of(0, end))
+	}
 }
 
 // forgetWrites follows a truncation through another node.
 func (all *runs) forgetWrites() { all.noteWritten(0, 0) }
 
-// noteResized precedes the answer to a fallocate or a truncation.
+// noteResized precedes the answer to a fallocate or a truncation. The kernel keeps the node locked, and is sure to take that size.
 func (all *runs) noteResized(size uint64, truncates bool) {
 	all.mu.Lock()
-	if truncates {
-		all.own = ownWrites{}
-	} else {
-		size = max(size, all.size)
+	defer all.mu.Unlock()
+	if !truncates {
+		all.own.end = max(all.own.end, size)
+		all.noteSizeLocked(max(size, all.size))
+		return
 	}
-	all.mu.Unlock()
-	all.noteSize(size)
+	all.noteSizeLocked(size)
+	all.own.end = size
+	all.forgetFormerEndsLocked()
+}
+
+// noteEmptied precedes the answer to an open with O_TRUNC. The kernel takes no lock for that, so another handle's append may be under way.
+func (all *runs) noteEmptied(hasOtherWriter bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.noteSizeLocked(0)
+	if all.own.end = 0; !hasOtherWriter {
+		all.forgetFormerEndsLocked()
+	}
+}
+
+// addFormerEndLocked keeps the set small, by making it too wide.
+func (all *runs) addFormerEndLocked(size uint64) {
+	all.formerEnds.Add(spans.Of(size, size+1))
+	if ends := all.formerEnds; len(ends) > maxFormerEnds {
+		all.formerEnds = spans.Set{spans.Of(ends[0].Start, ends[len(ends)-1].End)}
+	}
+}
+
+// forgetFormerEndsLocked keeps them while a rise is on its way, which may yet give the kernel one of them.
+func (all *runs) forgetFormerEndsLocked() {
+	if all.rises.Load() == 0 {
+		all.formerEnds = nil
+	}
+}
+
+// measureEnd forgets the former ends that the kernel no longer has. The node must be locked, so that no append has taken one.
+func (f *fileSystem) measureEnd(n *node) {
+	gauge, err := kernelInode{f, n}.OpenGauge()
+	if err != nil {
+		return
+	}
+	defer gauge.Close()
+	all := &n.runs
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if size, err := gauge.Size(); err == nil {
+		if all.forgetFormerEndsLocked(); size > all.size {
+			all.addFormerEndLocked(size)
+		}
+	}
+}
+
+// trustLatestSize stands in for measureEnd on a mount that cannot reach itself. It reports false if that size is not below an offset.
+func (all *runs) trustLatestSize(offset uint64) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.size >= offset {
+		return false
+	}
+	all.forgetFormerEndsLocked()
+	return true
 }
 
 // grow raises the kernel's size of a node. It sends a marker if nothing else will end the growth.
 func (f *fileSystem) grow(n *node, size uint64) {
-	uncovers := n.runs.mayUncoverAppend(size)
-	if uncovers {
-		defer f.excludeCachedWrites(n)()
-	}
 	all, hasWriter := &n.runs, n.pages.HasPlainWriter()
 	all.mu.Lock()
 	if hasWriter && (size > all.size || all.isWritingLocked()) && all.growth == nil { // A piece that has no answer yet may fail.
@@ -129,11 +210,14 @@ func (f *fileSystem) grow(n *node, size uint64) {
 	}
 	all.mu.Unlock()
 
-	all.noteSize(size)
-	if copied := all.cachedPiece(); uncovers && !copied.IsEmpty() { // Later pieces drop their pages as they come (delivery.go).
-		n.pages.Drop(f.ctx, copied)
+	if n.runs.mayUncoverAppend(size) {
+		var admit func()
+		n.pages.AwaitLock(func(noteStall func()) { admit = f.excludeCachedAppends(n, noteStall) })
+		defer admit()
 	}
-	f.kernel.Lengthen(n.Number, size)
+	all.rises.Add(1)
+	all.noteSize(size)
+	kernelInode{f, n}.raise(size)
 	if g == nil {
 		return
 	}
@@ -145,44 +229,6 @@ func (f *fileSystem) grow(n *node, size uint64) {
 		g.hasMarker = true
 		go f.endGrowth(n, g) // It ends with the connection at the latest.
 	}
-}
-
-// mayUncoverAppend reports whether a greater size is for another client's bytes, and a cached append may be under way. The kernel
-// copies that into its pages at the former end, where nobody can read it for as long as the size stays.
-func (all *runs) mayUncoverAppend(size uint64) bool {
-	copied := all.cachedPiece()
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	return len(all.cachedWriters) > 0 && size > all.size || !copied.IsEmpty() && all.appendEnd != 0 && size > max(copied.Start, all.own.end)
-}
-
-// excludeCachedWrites waits until the node's lock is held by a marker, or by a request that is no such write and may be waiting for the caller.
-func (f *fileSystem) excludeCachedWrites(n *node) (admit func()) {
-	all, locked, over := &n.runs, make(chan struct{}), make(chan struct{})
-	isHeld := func() bool {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		return all.lockHolders > 0 || all.isWritingLocked() && !all.current.cached
-	}
-	if isHeld() {
-		return func() {}
-	}
-	proceed := sync.OnceFunc(func() { close(locked) })
-	go func() { // It ends with the kernel's connection at the latest.
-		defer proceed()
-		kernelInode{f, n}.WhileLocked(func() {
-			proceed()
-			<-over
-		})
-	}()
-	for began := time.Now(); !isHeld() && time.Since(began) < growthPatience; {
-		select {
-		case <-locked:
-			return func() { close(over) }
-		case <-time.After(time.Millisecond):
-		}
-	}
-	return func() { close(over) }
 }
 
 // endGrowth sends markers until one has followed the latest rise.

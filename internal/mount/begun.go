@@ -48,5 +48,12 @@ func (t *lookupTimes) latest(at client.Place) time.Time {
 
 // beganWithLookupOf gives the request's change its place among the mount's writes.
 func (r *request) beganWithLookupOf(at place) {
-	r.ctx = client.BegunBy(r.ctx, r.lookedUp.latest(at.ByID()))
+	begun := r.lookedUp.latest(at.ByID())
+	if first, found := r.firstStep(); found && first.Before(begun) {
+		begun = first
+	}
+	r.ctx = client.BegunBy(r.ctx, begun)
 }
+
+// hasLoggedAllWrites reports whether all that programs have written so far is in the client's log.
+func (f *fileSystem) hasLoggedAllWrites() bool { return f.mappings.IsEmpty() }

@@ -25,7 +25,7 @@ type bystander struct {
 
 // findBystanders precedes the answer to an open for reading and writing.
 func (r *request) findBystanders(own uint64) (found []bystander) {
-	if !r.node.mapped.MayHaveWrites() || r.client.HasUnleasedPages(r.node.ID) {
+	if !r.node.mapped.MayHaveWrites() {
 		return nil
 	}
 	r.kernel.Relieve()

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"maps"
 	"time"
-
-	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // Only a call that climbs out of a directory by ".." needs the dentry to be under the true parent (moved.go),
@@ -21,12 +19,11 @@ type stray struct {
 }
 
 // climbs reports whether a thread must be taken to climb out of a directory.
-// All callers in another pid namespace are thread 0, so a stray would be lost among them.
 func (m *moves) climbs(thread uint32, dir *node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if s := m.strays[thread]; !s.climbed || s.dir != dir {
-		return thread == 0
+		return false
 	}
 	delete(m.strays, thread)
 	return true
@@ -41,33 +38,29 @@ func (r *request) mayClimbUnseen() bool {
 
 var errRemovedDir = errors.New("a change leads through a directory that another client has removed")
 
-// letIntoRemoved judges a caller in a directory that has no parent, given the error of its stat. Another client may have
-// moved it first, and nobody remembers where. A change could succeed only by way of "..", and might then hit the wrong file.
+// letIntoRemoved judges a caller in a directory that has no parent, given the error of its stat. Another client may have moved it
+// first, and the kernel cannot be brought to follow any more. So ".." is refused unless the kernel's parent is known to be the last one.
 func (r *request) letIntoRemoved(err error) error {
+	parent := r.table.Parent(r.node)
 	switch {
-	case r.table.Parent(r.node) == nil: // This mount has removed it.
+	case parent == nil: // This mount has removed it.
+		return nil
 	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.
 		return r.letInAstray()
-	case r.seemsToChangeByPath():
+	case r.systemCall().ChangesByPath():
 		return errRemovedDir
 	}
-	return nil
-}
-
-// seemsToChangeByPath is also true if the host's procfs leaves that in doubt. Without any procfs it is false, since every call would be refused.
-func (r *request) seemsToChangeByPath() bool {
-	if caller.IsVisible(r.caller.Pid) || !r.host.ShowsAll() {
-		return r.systemCall().ChangesByPath()
+	wasLast, err := r.client.WasLastParent(r.ctx, r.node.ID, parent.ID)
+	if err != nil || wasLast {
+		return err
 	}
-	// No name leads here, so a path that starts elsewhere cannot pass.
-	changes, known := r.ask(patiently, func(t caller.Thread) bool { return t.MayChangeFrom(r.shownFile()) })
-	return changes || !known
+	return r.letInAstray()
 }
 
 // letInAstray lets the caller into a directory whose dentry is under a former parent.
-// It refuses a caller whose next request cannot be recognised, or may never come.
+// It refuses a caller whose next request may never come.
 func (r *request) letInAstray() error {
-	if r.caller.Pid == 0 || r.systemCall().OpensPath() {
+	if r.systemCall().OpensPath() {
 		return errWalkAgain
 	}
 	m, parent := r.moves, r.table.Parent(r.node)

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"errors"
 	"syscall"
 	"time"
 
@@ -14,15 +13,13 @@ type draft struct {
 	release  func()
 }
 
-func (r controlled) Draft(name string, flush time.Duration) (client.Snapshot, error) {
+func (r controlled) Draft(flush time.Duration) (client.Snapshot, error) {
 	if err := r.prepareSnapshot(); err != nil {
 		return client.Snapshot{}, err
 	}
 	options := client.SnapshotOptions{UID: r.caller.Uid, Flush: flush}
 	snapshot, release, err := r.client.DraftSnapshot(r.ctx, r.here(), options)
-	if errors.Is(err, errors.ErrUnsupported) {
-		return r.client.CreateSnapshot(r.ctx, r.here(), name, options)
-	} else if err == nil {
+	if err == nil {
 		r.dirs.get(r.handle).setDraft(&draft{snapshot.Sequence, release})
 	}
 	return snapshot, err

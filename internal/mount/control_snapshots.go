@@ -21,7 +21,7 @@ func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.ca
 // DeleteSnapshot asks for what rmdir in .snap does, unless a process ends its own reservation.
 func (r controlled) DeleteSnapshot(name string, sequence uint64) error {
 	switch dir, err := r.dir(fuse.W_OK | fuse.X_OK); {
-	case slices.Contains(r.receivers.heldBy(r.caller.Pid, r.node), client.Reservation{Dir: r.here().Ino, Sequence: sequence}):
+	case slices.Contains(r.receivers.heldBy(r.caller.Pid), client.Reservation{Dir: r.here().Ino, Sequence: sequence}):
 	case err != nil:
 		return err
 	case dir.Mode&syscall.S_ISVTX != 0 && !r.isRootOr(dir.UID):
@@ -189,7 +189,7 @@ func (r controlled) Past(checked, parent, after uint64, limit int) ([]client.Sna
 	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
 		return nil, false, syscall.EACCES
 	}
-	page, more, err := r.client.PastAfter(r.searching(r.ctx), client.Node{Ino: r.node.ID.Ino}, checked, parent, after, limit)
+	page, more, err := r.client.PastAfter(r.searching(r.ctx), r.node.ID.Live(), checked, parent, after, limit)
 	if r.node.ID.Snapshot != 0 && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
 		return nil, false, nil // It has been removed since, which a directory with snapshots cannot be.
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 func (r controlled) Unwatch() {
@@ -30,10 +31,16 @@ func (r controlled) newTask(live []uint64) *task {
 	return &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
 }
 
-func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error) {
+func (r controlled) BeginTask(live []uint64, options control.TaskOptions) (token uint64, gate string, _ error) {
 	t := r.newTask(live)
+	t.Take, t.stepSources, t.label = options.Take, options.Sources, wire.ShortLabel(options.Label)
+	if len(options.MountPoint) > 0 {
+		t.top = r.findTop(string(options.MountPoint), string(options.BelowTop))
+	} else if isOfTake(r.origin) {
+		t.top.Path = "/" // A take's task is strict throughout.
+	}
 	t.origin.Tasks = append([]*client.Task{t.Task}, r.origin.Tasks...)
-	t.leader = caller.Open(r.caller.Pid)
+	t.leader, t.isLaunched = caller.Open(r.caller.Pid), r.ownWalker().isLaunching(r.request)
 	if err := r.tasks.add(r.handle, t); err != nil {
 		if t.leader != nil {
 			t.leader.Close()
@@ -43,14 +50,23 @@ func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error
 	if t.leader != nil {
 		r.tasks.ancestry.add(t)
 	}
-	return t.token, r.tasks.gateName(t.uid), nil
+	var err error
+	if !options.AnnouncesLater {
+		_, err = r.noteTask(r.ctx, t, false)
+	}
+	return t.token, r.tasks.gateName(t.uid), err
 }
 
 func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, err error) {
-	id, release, err := r.pinned(sequence, covered)
+	id, release, err := r.pinned(token, sequence, covered)
 	if err != nil {
 		return "", err
 	}
+	return r.offerPinned(token, id, sequence, release)
+}
+
+// offerPinned makes a directory in a snapshot a source of a task. It takes the sequence again if the snapshot has a name.
+func (r controlled) offerPinned(token uint64, id client.Node, sequence uint64, release func()) (name string, err error) {
 	defer func() {
 		if err != nil {
 			release()
@@ -94,17 +110,29 @@ func (r controlled) gatesAbove() (numbers []uint64) {
 
 // pinned returns the directory in a snapshot. For the present state it is enough that the caller has opened
 // the directory. For a named snapshot the caller must be able to walk there by way of .snap.
-func (r controlled) pinned(sequence uint64, covered []uint64) (id client.Node, release func(), err error) {
+func (r controlled) pinned(token, sequence uint64, covered []uint64) (id client.Node, release func(), err error) {
 	switch {
 	case sequence == 0 && r.node.ID.Snapshot != 0: // A pinned command runs 'realmfs pin' itself.
 		return r.node.ID, func() {}, nil
 	case sequence == 0:
-		return r.client.Pin(r.ctx, r.node.ID, covered...)
+		dir := r.node.ID
+		if t, _ := r.tasks.find(r.caller.Uid, token); t != nil && t.isLaunched {
+			dir.Tag = 0 // The launch has just looked the directory up, so its number is not that of a lost one.
+		}
+		id, position, release, err := r.client.PinAt(r.ctx, dir, covered...)
+		_ = r.tasks.with(r.caller.Uid, token, func(t *task) error { // The offer meets the same error.
+			t.reachBackTo(position)
+			return nil
+		})
+		return id, release, err
 	}
 	if _, err = r.dir(fuse.X_OK); err == nil {
 		_, err = r.snapshot(sequence)
 	}
-	return client.Node{Snapshot: sequence, Ino: r.node.ID.Ino}, func() {}, err
+	if id = (client.Node{Snapshot: sequence, Ino: r.node.ID.Ino}); err == nil {
+		r.client.ExpectTasks(id)
+	}
+	return id, func() {}, err
 }
 
 func (r controlled) NewView(token uint64, at, belowTop string, backing control.Backing) (name string, _ error) {
@@ -113,7 +141,7 @@ func (r controlled) NewView(token uint64, at, belowTop string, backing control.B
 	gates, way := r.gatesAbove(), r.wayAlong(belowTop)
 	if backing.Live {
 		var err error
-		if live, err = r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil {
+		if live, _, err = r.client.StatPlace(r.launchContext(), r.node.ID, client.Recent); err != nil {
 			return "", err
 		}
 	}
@@ -125,13 +153,13 @@ func (r controlled) NewView(token uint64, at, belowTop string, backing control.B
 		pinned, found := t.sources[backing.Pinned]
 		switch top.isBacked = backing.Live || found; {
 		case backing.Live && found:
-			name += unbound
-			top.way, t.sources[name] = way, offer{source{live, top}, noGates}
+			t.inner.addWay(at, way, false)
 		case backing.Live:
 			if t.leader != nil {
 				name += control.Coverable
 			}
 			top.way, t.sources[name] = t.markPinned(way), offer{source{live, top}, gates}
+			t.inner.addTop(live.Node, at)
 		case found:
 			if pinned.view != nil {
 				top.guards = pinned.view.guards
@@ -168,6 +196,9 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 			if height := len(names) - 1 - i; height < len(above) {
 				v.attr.Mode, v.attr.UID, v.attr.GID, v.attr.ACL = above[height].Mode, above[height].UID, above[height].GID, above[height].List
 			}
+			if i > 0 && !top.attr.Node.ReadOnly() {
+				t.inner.addPath(v.path)
+			}
 			v = v.child(name)
 		}
 		if len(entry.Target) > 0 {
@@ -182,7 +213,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 
 // EndTask follows the end of the task's processes. A loss whose origin is unknown fails every task that was running.
 func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
-	if err := cmp.Or(r.awaitMappedWrites(), r.checkChangedPlaces(token)); err != nil {
+	if err := cmp.Or(r.awaitMappedWrites(), r.noteEnd(token)); err != nil {
 		return verdict, err
 	}
 	unconfirmed := r.client.Settle(r.ctx)
@@ -195,6 +226,8 @@ func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 			t.End()
 		}
 		switch failed := slices.ContainsFunc(t.origin.Tasks, (*client.Task).Failed); {
+		case t.isUndone():
+			verdict.Failure = "a rollback has covered one of the command's live directories while it ran"
 		case failed && t.displaced != "":
 			verdict.Failure = fmt.Sprintf("the live directory %q was moved, replaced or removed while the command used it", t.displaced)
 		case failed:
@@ -206,8 +239,18 @@ func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 		case unconfirmed != nil:
 			verdict.Failure = "the command's writes cannot be confirmed: " + unconfirmed.Error()
 		case t.bereft:
-			verdict.Failure = "a pinned snapshot was deleted while the command ran, and reads of it failed"
+			verdict.Failure = "a pinned snapshot was deleted while the command ran, or has lost data, and reads of it failed"
+		case t.foreignSource != "" && t.Take.Step == 0:
+			verdict.Failure = fmt.Sprintf("the command has read %q, which is not of its take: move that from the outputs' directories to an input", t.foreignSource)
+		case t.foreignSource != "":
+			verdict.Failure = fmt.Sprintf("the command has read %q, which is not of its take: run the earlier step again", t.foreignSource)
+		case t.missed != "":
+			verdict.Failure = fmt.Sprintf("the task is strict, and was refused %q, which exists", t.missed)
+		case t.closed != "":
+			verdict.Failure = fmt.Sprintf("the task is strict, and its user may not read %q, or may not run it", t.closed)
 		}
+		verdict.Withheld = []byte(t.withheld)
+		t.Spoil() // Its take does not answer for the processes that it has left behind.
 		return nil
 	})
 	return verdict, err

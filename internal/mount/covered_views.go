@@ -96,6 +96,16 @@ func (all *coveredViews) taskOf(thread uint32, gatePrefix string, table *table) 
 	return nil
 }
 
+// covers reports whether a directory may cover some task's view.
+func (all *coveredViews) covers(dir client.Node) bool {
+	if all.count.Load() == 0 {
+		return false
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.byTop[dir]) > 0
+}
+
 // wayTo returns the longest way of those views of some tasks that a directory covers.
 func (all *coveredViews) wayTo(dir client.Node, some []*client.Task) (way []wayStep) {
 	all.mu.Lock()
@@ -111,7 +121,7 @@ func (all *coveredViews) wayTo(dir client.Node, some []*client.Task) (way []wayS
 // coveredViewsHere returns those of the caller's tasks that the request's node covers. What 'realmfs pin' itself asks is no use of them.
 func (r *request) coveredViewsHere() []*view {
 	all := &r.tasks.covered
-	if all.count.Load() == 0 || !caller.IsVisible(r.caller.Pid) {
+	if all.count.Load() == 0 {
 		return nil
 	}
 	all.mu.Lock()

@@ -99,9 +99,10 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 	if status := r.checkPlace(); !status.Ok() {
 		return status
 	}
-	if f.tasks.refusesListing(n) {
+	if r.refusesListing(n) {
 		return fuse.EACCES
 	}
+	f.markHeld(n)
 	if f.table.Open(n, false); n.ID.Snapshot != 0 {
 		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
 	}

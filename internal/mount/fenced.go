@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -24,9 +23,6 @@ import (
 // lookLimit bounds a look at a caller. An exec keeps procfs waiting until its FLUSH is answered.
 const lookLimit = 5 * time.Second
 
-// maxHiddenFlushes bounds how often the mount searches the host's threads for one handle.
-const maxHiddenFlushes = 8
-
 // audience is who might hear of a handle's loss.
 type audience struct {
 	opener     *client.Origin // Nil in a snapshot.
@@ -44,10 +40,6 @@ type audience struct {
 	latest *piece
 	// closed is set if close(2) gave the author an error, and it has let go of no other duplicate since.
 	closed bool
-	// A hidden author is known only by the lock owner of its latest direct write, or not at all, which is 0.
-	hiddenAuthor uint64
-	// hiddenFlushes has the possible callers of each failed FLUSH that may have been that author's.
-	hiddenFlushes [][]caller.Waiter
 }
 
 type piece struct {
@@ -66,7 +58,7 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
 		a.author = caller.Process(r.caller.Pid)
 		a.crew = []uint32{a.author}
-		r.files.get(handle).KnowFrames(frames.IsRendered)
+		r.files.get(handle).KnowFrames(frames.IsRendered, frames.MayCount)
 		r.files.get(handle).MappedBy(a.author)
 	}
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR && flags&syscall.O_TRUNC == 0 {
@@ -95,7 +87,7 @@ func (a *audience) accept(in *fuse.WriteIn) {
 		a.author = caller.Process(in.Pid)
 		a.enlistLocked(a.author)
 	}
-	a.thread, a.closed, a.hiddenAuthor, a.hiddenFlushes = in.Pid, false, in.LockOwner, nil
+	a.thread, a.closed = in.Pid, false
 	a.latest = &piece{in.Offset + uint64(in.Size), in.Size == device.MaxWrite}
 }
 
@@ -142,10 +134,6 @@ func (r *request) noteFlush(in *fuse.FlushIn, err error) {
 		return
 	}
 	a := r.audienceOf(in.Fh)
-	if !caller.IsVisible(in.Pid) {
-		r.noteHiddenFlush(in, a)
-		return
-	}
 	a.mu.Lock()
 	author := a.author
 	a.mu.Unlock()
@@ -159,35 +147,13 @@ func (r *request) noteFlush(in *fuse.FlushIn, err error) {
 	a.closed = closed
 }
 
-// noteHiddenFlush looks for the caller in the host's procfs, if the mount has that.
-func (r *request) noteHiddenFlush(in *fuse.FlushIn, a *audience) {
-	a.mu.Lock()
-	author, earlier := a.hiddenAuthor, len(a.hiddenFlushes)
-	a.mu.Unlock()
-	if author != 0 && author != in.LockOwner || earlier > maxHiddenFlushes {
-		return
-	}
-	var waiters []caller.Waiter
-	if r.kernel.Relieve(); earlier < maxHiddenFlushes && r.files.get(in.Fh).MayHoldUp() && r.host.ShowsAll() {
-		waiters = r.host.FlushWaiters(lookLimit)
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.hiddenFlushes = append(a.hiddenFlushes, waiters)
-}
-
-// closedWhileHiddenLocked demands that every such FLUSH was a close, since a later process may have the author's lock owner.
-func (a *audience) closedWhileHiddenLocked() bool {
-	return len(a.hiddenFlushes) > 0 && !slices.ContainsFunc(a.hiddenFlushes, func(waiters []caller.Waiter) bool { return !caller.WasClose(waiters) })
-}
-
 // noteRelease counts the author's close as a report, now that it is known to have been its last.
 func (f *fileSystem) noteRelease(handle uint64, file *client.File) {
 	entry, _ := f.audiences.LoadAndDelete(handle)
 	a := entry.(*audience)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.closed || a.closedWhileHiddenLocked() {
+	if a.closed {
 		file.Heard()
 	}
 }
@@ -195,7 +161,7 @@ func (f *fileSystem) noteRelease(handle uint64, file *client.File) {
 // systemCall returns the one in which the request's caller waits.
 func (r *request) systemCall() caller.SystemCall {
 	thread := r.caller.Pid
-	if !caller.IsVisible(thread) {
+	if thread == 0 {
 		return caller.Unknown
 	}
 	r.kernel.Relieve()

@@ -29,7 +29,7 @@ func TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError(t *testing.T) {
 		"another call":                   {call(unix.SYS_SENDFILE, size), direct, false, false},
 		"no call":                        {"-1 0x7ffd 0x7f12\n", direct, false, false},
 		"a worker of io_uring":           {fmt.Sprintf("%d 0x3 0xc000 %#x 0x0 0x0 0x0 0x0 0x0\n", unix.SYS_WRITE, size), direct, false, false},
-		"a hidden caller":                {"", direct, false, false},
+		"an untraced caller":             {"", direct, false, false},
 	} {
 		in := &fuse.WriteIn{Size: size, WriteFlags: c.flags}
 		if got := beginsWrite(caller.ParseSystemCall(c.procfs), in, &piece{full: c.afterFull}); got != c.first {

@@ -15,6 +15,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/inodes"
 	"github.com/realmfs/realmfs/internal/mount/mapped"
 	"github.com/realmfs/realmfs/internal/mount/pagecache"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // State is all that a mount gives to its next program. Another release reads it, so it is a format: see handover.Version.
@@ -27,8 +28,9 @@ type State struct {
 	Token       uint64 // Of the command that has asked.
 	HeldSince   time.Time
 	Descriptors handover.Descriptors
-	// LendsPages is false for a release that kept no lease for its mapped pages. Any other asks a rehearsal for its version.
+	// LendsPages is false only at level 2. The version cannot tell, since level 3 also gives most of its states version 1.
 	LendsPages bool
+	HasTags    bool // False at level 3, whose Nodes lack them (takeover_tags.go).
 
 	Client    client.State
 	Device    device.State
@@ -52,10 +54,11 @@ type State struct {
 
 // Version implements handover.State.
 func (s *State) Version() uint32 {
-	if len(s.Receivers) > 0 || s.hasShelves() || slices.ContainsFunc(s.Views, func(v viewState) bool { return len(v.Guards) > 0 }) {
-		return 2
+	isNew := func(t taskState) bool { return t.Top.Path != "" || len(t.InnerPaths) > 0 } // A strict task has a Top, as has each of a take.
+	if slices.ContainsFunc(s.Tasks, isNew) {
+		return 3
 	}
-	return 1
+	return 2
 }
 
 // Encode implements handover.State.
@@ -72,9 +75,9 @@ func (s *State) Decode(from *gob.Decoder) error {
 
 // Launch is what the next program cannot work out from the same arguments.
 type Launch struct {
-	Dir, Credential, CacheDir, HostProc string // They are absolute, since the working directory may have changed.
-	SessionFile                         string // Empty if there is none.
-	SessionDescriptor                   int
+	Dir, Credential, CacheDir string // They are absolute, since the working directory may have changed.
+	SessionFile               string // Empty if there is none.
+	SessionDescriptor         int
 }
 
 type selfState struct {
@@ -84,22 +87,26 @@ type selfState struct {
 }
 
 type nodeState struct {
-	Pages        *pagecache.State
-	Mapped       *mapped.State
-	Claim        *control.Claim
-	StandIn      *standInState
-	ACL          *toldACLState
-	View, Task   int
+	Pages      *pagecache.State
+	Mapped     *mapped.State
+	Claim      *control.Claim
+	StandIn    *standInState
+	ACL        *toldACLState
+	View, Task int
+	Runs       runsState
+
+	// Only an earlier release sets these, for callers outside its pid namespace.
 	Finders      []int
-	Runs         runsState
-	ACLAsked     uint64
 	FoundOutside bool
+
+	ACLAsked uint64
 }
 
 type runsState struct {
 	CachedWriters            []uint64
 	Size, GrowthFrom, OwnEnd uint64
 	OwnBasis                 client.Basis
+	FormerEnds               spans.Set
 	Resized, IsGrowing       bool
 }
 
@@ -117,14 +124,9 @@ type toldACLState struct {
 type handleState struct {
 	Opener         client.OriginState
 	Author, Thread uint32
-	HiddenAuthor   uint64
 	Closed         bool
 	PieceEnd       uint64 // 0 if there is no latest piece.
 	PieceIsFull    bool
-
-	// Only an earlier release reads these. If a handle may have a lock, its release waits for that user's mapped writes, and root's are all.
-	HasLock bool
-	Locker  uint32
 }
 
 type listingState struct {
@@ -145,7 +147,6 @@ type listedState struct {
 // callsState is what the mount knows of system calls and commands that are between two requests.
 type callsState struct {
 	Reopens     []uint32
-	Renewals    []client.Node
 	Relinks     []linkState
 	SecondWalks map[uint32]bool
 	Strays      map[uint32]strayState
@@ -234,17 +235,12 @@ func (h *heldPath) save(kept *handover.Descriptors) (int, error) {
 func (s saver) saveNode(n *node, saved *nodeState) (isIdle bool) {
 	*saved = nodeState{
 		Claim: n.claim, View: s.saveView(n.view), Task: s.saveTask(n.task.Load()), Mapped: s.mappings.Save(&n.mapped, &s.state.Originals),
-		ACLAsked: n.acl.lastAsked.Load(), FoundOutside: n.finders.outside.Load(),
+		ACLAsked: n.acl.lastAsked.Load(),
 	}
 	if n.standIn != nil {
 		saved.StandIn = &standInState{numberOf(n.standIn.usual), n.standIn.formerNames}
 	}
 	n.acl.ifEverSet(func(t *toldACL) { saved.ACL = &toldACLState{t.latest, t.checked, t.removed} })
-	n.finders.mu.Lock()
-	for _, t := range n.finders.tasks {
-		saved.Finders = append(saved.Finders, s.saveTask(t))
-	}
-	n.finders.mu.Unlock()
 	if n.pages == nil {
 		return true
 	}
@@ -261,6 +257,7 @@ func (all *runs) save(saved *runsState) (isIdle bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	*saved = runsState{CachedWriters: all.cachedWriters, Size: all.size, OwnEnd: all.own.end, OwnBasis: all.own.basis, Resized: all.resized}
+	saved.FormerEnds = slices.Clone(all.formerEnds)
 	if all.growth == nil {
 		return true
 	}
@@ -280,7 +277,7 @@ func (s saver) saveHandle(handle uint64) handleState {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	saved := handleState{
-		Author: a.author, Thread: a.thread, HiddenAuthor: a.hiddenAuthor, Closed: a.closed,
+		Author: a.author, Thread: a.thread, Closed: a.closed,
 	}
 	if a.opener != nil {
 		saved.Opener = s.frozen.SaveOrigin(*a.opener)
@@ -288,7 +285,6 @@ func (s saver) saveHandle(handle uint64) handleState {
 	if a.latest != nil {
 		saved.PieceEnd, saved.PieceIsFull = a.latest.end, a.latest.full
 	}
-	saved.HasLock = true
 	return saved
 }
 
@@ -302,7 +298,7 @@ func (l *listing) saveLocked() listingState {
 
 func (s saver) saveCalls() {
 	calls := &s.state.Calls
-	*calls = callsState{Reopens: s.reopens.all(), Renewals: s.renewals.all(), Strays: map[uint32]strayState{}}
+	*calls = callsState{Reopens: s.reopens.all(), Strays: map[uint32]strayState{}}
 	for _, call := range s.relinks.all() {
 		calls.Relinks = append(calls.Relinks, linkState{call.thread, call.name})
 	}

@@ -1,26 +1,37 @@
 package mount
 
 import (
+	"maps"
+	"strings"
+
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 // This file saves and restores the tasks of 'realmfs pin', and their views. Nodes may still refer to a task that has been released.
 
 type taskState struct {
-	Task               int // The client's number for it.
-	Origin             client.OriginState
-	UID, Leader        uint32
-	Token, Losses      uint64
-	Live               []uint64
-	Sources            map[string]sourceState
-	Entries            int
-	Refused            []string
-	Displaced          string
-	ChangedBelow       []client.Node
-	Shown              []placeState
-	RolledBack, Bereft bool
+	Task                          int // The client's number for it.
+	Origin                        client.OriginState
+	UID, Leader                   uint32
+	Token, Losses, Since          uint64
+	Live                          []uint64
+	Sources                       map[string]sourceState
+	Entries                       int
+	Refused                       []string
+	Displaced, Missed             string
+	Top                           mountTop
+	StepSources                   control.StepSources
+	ForeignSource, Label          string
+	Withheld, Closed              string
+	TakenOut                      []uint64
+	ChangedBelow                  []client.Node
+	InnerPaths                    map[string]bool
+	InnerDirs                     map[client.Node]innerDir
+	Shown                         []placeState
+	RolledBack, Bereft, Overtaken bool
 }
 
 type sourceState struct {
@@ -65,7 +76,10 @@ func (s saver) saveTask(t *task) int {
 	saved := taskState{
 		Task: s.frozen.SaveTask(t.Task), Origin: s.frozen.SaveOrigin(t.origin), UID: t.uid, Token: t.token, Losses: t.losses, Live: t.live,
 		Sources: map[string]sourceState{}, Entries: t.entries, Refused: t.refused, RolledBack: t.rolledBack, Bereft: t.bereft, Displaced: t.displaced,
+		Top: t.top, Missed: t.missed, Since: t.since, Overtaken: t.overtaken, StepSources: t.stepSources, ForeignSource: t.foreignSource, Label: t.label,
+		TakenOut: t.takenOut, Withheld: t.withheld, Closed: t.closed,
 	}
+	saved.InnerPaths, saved.InnerDirs = t.inner.paths, t.inner.dirs
 	for name, source := range t.sources {
 		saved.Sources[name] = sourceState{source.attr, s.saveView(source.view), source.gates}
 	}
@@ -135,6 +149,8 @@ func (r restorer) restoreTask(t *task, saved taskState) {
 	*t = task{
 		Task: r.restored.Tasks[saved.Task], origin: r.restored.Origin(saved.Origin), uid: saved.UID, token: saved.Token, losses: saved.Losses, live: saved.Live,
 		sources: map[string]offer{}, entries: saved.Entries, refused: saved.Refused, rolledBack: saved.RolledBack, bereft: saved.Bereft, displaced: saved.Displaced,
+		top: saved.Top, missed: saved.Missed, since: saved.Since, overtaken: saved.Overtaken, stepSources: saved.StepSources, foreignSource: saved.ForeignSource, label: saved.Label,
+		takenOut: saved.TakenOut, withheld: saved.Withheld, closed: saved.Closed,
 	}
 	for name, s := range saved.Sources {
 		t.sources[name] = offer{source{s.Attr, r.viewByNumber[s.View]}, s.Gates}
@@ -142,9 +158,43 @@ func (r restorer) restoreTask(t *task, saved taskState) {
 	for _, dir := range saved.ChangedBelow {
 		t.changedBelow.Store(dir, true)
 	}
+	t.inner.locked(func() {
+		maps.Copy(t.inner.paths, saved.InnerPaths)
+		maps.Copy(t.inner.dirs, saved.InnerDirs)
+	})
+	if len(saved.InnerDirs) == 0 {
+		t.deriveInnerDirs()
+	}
 	for _, at := range saved.Shown {
 		if dir := r.table.Find(at.Dir); dir != nil {
 			t.shown = append(t.shown, place{Dir: dir, Name: at.Name})
 		}
+	}
+}
+
+// deriveInnerDirs is for a task from version 2 of the hand-over, which had a source that nobody binds for each inner directory.
+func (t *task) deriveInnerDirs() {
+	var addPathsBelow func(v *view)
+	addPathsBelow = func(v *view) {
+		for _, child := range v.children {
+			if len(child.children) > 0 {
+				t.inner.addPath(child.path)
+				addPathsBelow(child)
+			}
+		}
+	}
+	var inner []offer
+	for name, s := range t.sources {
+		if strings.HasSuffix(name, "-unbound") {
+			inner = append(inner, s)
+			delete(t.sources, name)
+		} else if s.view != nil && !s.attr.Node.ReadOnly() {
+			t.inner.addTop(s.attr.Node, s.view.path)
+			addPathsBelow(s.view)
+		}
+	}
+	for _, s := range inner {
+		_, isChanged := t.changedBelow.Load(s.attr.Node)
+		t.inner.addWay(s.view.path, s.view.way, isChanged)
 	}
 }

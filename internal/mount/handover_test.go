@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/handover"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -77,20 +77,22 @@ func TestEveryFieldHasAFateAtARemount(t *testing.T) {
 }
 
 // A gob drops a field that its reader lacks, in silence. So a state that has a new field needs a
-// new version, which older programs refuse. And no field of an earlier version may go, or change its type.
+// new version, which older programs refuse. And no field of an earlier version may change its type, or go without a reason.
 func TestTheHandOverKeepsItsFormat(t *testing.T) {
 	var fields []string
 	eachField(reflect.TypeFor[State](), map[reflect.Type]bool{reflect.TypeFor[time.Time](): true}, func(name string, _ reflect.Type, field reflect.StructField) bool {
 		if field.IsExported() {
-			fields = append(fields, name+" "+field.Type.String())
+			// The recordings know the types of package save by their aliases in package client. A gob ignores the names of types.
+			fields = append(fields, strings.ReplaceAll(name+" "+field.Type.String(), "save.", "client."))
 		}
 		return field.IsExported()
 	})
-	for version := uint32(1); version <= handover.Version; version++ {
+	retired := linesOf(t, "testdata/handover-retired.txt")
+	for version := uint32(2); version <= handover.Version; version++ {
 		file := fmt.Sprintf("testdata/handover-version-%d.txt", version)
 		recorded := linesOf(t, file)
 		for _, field := range recorded {
-			if !slices.Contains(fields, field) {
+			if !slices.Contains(fields, field) && !slices.Contains(retired, strings.Fields(field)[0]) {
 				t.Errorf("a program of version %d hands over %s, which would be lost", version, field)
 			}
 		}
@@ -102,10 +104,17 @@ func TestTheHandOverKeepsItsFormat(t *testing.T) {
 	}
 }
 
-func TestOnlyAStateWithGuardsKeepsAMountFromGoingBack(t *testing.T) {
-	plain, guarded := State{Views: []viewState{{}}}, State{Views: []viewState{{}, {Guards: []acl.File{{}}}}}
-	if plain.Version() != 1 || guarded.Version() != 2 {
-		t.Errorf("their versions are %d and %d", plain.Version(), guarded.Version())
+func TestAStateThatOnlyAnEarlierReleaseCanServeIsRefused(t *testing.T) {
+	for reason, state := range map[string]State{
+		"level 3 first": {},
+		"has closed it": {LendsPages: true, Originals: []mapped.OriginalState{{}, {Bytes: "page"}}},
+		"been mapped":   {LendsPages: true, Originals: []mapped.OriginalState{{IsZero: true}}},
+		"pid namespace": {LendsPages: true, Nodes: []nodeState{{FoundOutside: true}}},
+	} {
+		err := Rehearse(t.Context(), Config{Takeover: &Takeover{State: &state}})
+		if err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("got %v, and want a refusal with %q", err, reason)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // While a file is open for reading and writing, a program can write to any of its pages unseen. So the kernel
-// has those pages only while this client has the write lease (client/lent_pages.go).
+// has those pages only while this client has the write lease (client/internal/save/lent_pages.go).
 
 // givingWayTime is ample for a node's work to end, if it needs no fill.
 const givingWayTime = 40 * time.Millisecond
@@ -24,20 +24,34 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	node, pages := r.node, spans.At(offset, buffer)
 	var basis client.Basis
 	n, err := node.pages.Fill(r.ctx, pages, func() (_ int, err error) {
-		if node.mapped.IsMappable() {
-			r.noteMapper()
-			if node.pages.Stall(pages, func() { err = r.beginFillOf(file, pages) }); err != nil {
-				return 0, err
-			}
-			defer file.EndFill()
+		// This comes at each try, since a write does not wait to drop the pages of a stalled fill.
+		begin := func() {
+			basis = file.Basis()
+			node.mapped.BeginFill(pages)
 		}
-		basis = file.Basis()
-		node.mapped.BeginFill(pages) // At each try, since a write does not wait to drop the pages of a stalled fill.
+		if !node.mapped.IsMappable() {
+			begin()
+			return file.ReadAt(r.ctx, buffer, int64(offset))
+		}
+		r.noteMapper()
+		node.pages.Stall(pages, func() { err = r.beginFillOf(file, pages) })
+		if err != nil {
+			return 0, err
+		}
+		defer file.EndFill()
+		err = node.pages.AwaitSize(r.ctx, pages, func() (client.Attr, error) {
+			begin()
+			return file.Stat(r.ctx, client.Recent)
+		})
+		if err != nil {
+			return 0, err
+		}
 		return file.ReadAt(r.ctx, buffer, int64(offset))
 	})
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
 		node.mapped.Filled(offset, buffer, basis)
+		node.lastPage.noteFilled(pages)
 	}
 	return n, err
 }
@@ -56,7 +70,7 @@ func (r *request) beginFillOf(file *client.File, pages spans.Span) error {
 	}
 	atOnce := make(chan struct{})
 	close(atOnce)
-	if err := file.BeginFill(client.ForMapper(r.ctx, r.mapper()), atOnce); !errors.Is(err, client.ErrGaveWay) {
+	if err := file.BeginFill(r.ctx, atOnce); !errors.Is(err, client.ErrGaveWay) {
 		return err
 	}
 	return syscall.EAGAIN
@@ -69,7 +83,7 @@ func (r *request) beginFill(file *client.File) error {
 	if began := since.Load(); began != nil && time.Since(*began) > givingWayTime {
 		giveWay = nil
 	}
-	err := file.BeginFill(client.ForMapper(r.ctx, r.mapper()), giveWay)
+	err := file.BeginFill(r.ctx, giveWay)
 	if errors.Is(err, client.ErrGaveWay) {
 		since.CompareAndSwap(nil, new(time.Now()))
 	} else {
@@ -98,7 +112,7 @@ func (f *fileSystem) reclaimPages(ctx context.Context, id client.Node) {
 			}
 			if <-n.pages.BeginDropAll(); f.kernel.CopiesWriteBacks() {
 				// Such a kernel drops a page whose earlier write-back is still in its queue.
-				_ = mappedNode{f, n}.Sync() // If that is missed, it needs the lease again, and is checked.
+				_, _ = mappedNode{f, n}.syncAround(spans.Span{}) // If that is missed, it needs the lease again, and is checked.
 				f.kernel.AwaitWriteBacks(n.Number)
 			}
 		}
@@ -106,15 +120,5 @@ func (f *fileSystem) reclaimPages(ctx context.Context, id client.Node) {
 	select {
 	case <-done:
 	case <-ctx.Done():
-	}
-}
-
-// dropUnleasedPages follows the grant of an exclusive lock. Its holder may go on to write to the pages that it got as a reader.
-func (r *request) dropUnleasedPages() {
-	for n := range r.table.AllOpen() {
-		if n.mapped.MayHaveWrites() && r.client.HasUnleasedPages(n.ID) {
-			r.kernel.Relieve()
-			n.pages.Drop(r.ctx, spans.WholeFile)
-		}
 	}
 }

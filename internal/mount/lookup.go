@@ -1,37 +1,43 @@
 package mount
 
 import (
+	"math"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
-// maxOtherNames bounds how many of a file's hard links one lookup checks.
+// maxOtherNames bounds how many of a file's hard links a lookup checks as a matter of course.
 const maxOtherNames = 16
 
 // Lookup answers one step of a path. The kernel may keep no name of the live tree, so it
 // asks for every step of every call, and each answer is true at some moment of that call.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if in.Pid == 0 {
+		return f.lookupForOutsider(place{Dir: f.table.Node(in.NodeId), Name: name}, out)
+	}
 	r := f.begin(interrupt, in)
 	defer r.end()
 	if r.isSecret(name) {
 		return r.answerSecret(name, out)
 	}
 	at := place{Dir: r.node, Name: name}
-	f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
+	f.lookedUp.note(at.ByID(), f.hasLoggedAllWrites())
 	f.table.NoteAsked(at, in.Pid)
+	r.beginStep()
 	if status, answered := r.lookupForTask(at, out); answered {
+		f.holdFound(out)
 		return status
 	}
 	if g := f.moves.beginGuided(in.Pid); g != nil {
 		defer f.moves.endGuided(g)
 		if r.lookupForGuide(g, at, out) {
+			f.holdFound(out)
 			return fuse.OK
 		}
 	}
@@ -41,19 +47,20 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return fuse.OK
 	}
 	ctx := r.checkedContext()
-	attr, err := f.client.Lookup(ctx, at.ByID())
-	if err == nil {
-		err = r.checkInherited(ctx, name, attr.Node)
+	attr, err := r.lookUpStep(ctx, at.ByID())
+	if r.walker != nil {
+		r.walker.noteStep(at.ByID(), attr, err)
 	}
 	if err == nil {
-		err = r.precedeUnseenTruncation(attr.Node)
+		err = r.checkInherited(ctx, name, attr.Node)
 	}
 	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
 	}
 	if err == nil {
-		r.noteFound(name, out)
+		r.noteFound(out)
+		r.passOrHold(attr, out)
 	}
 	if !isGone(err) || r.lostPin(err) {
 		return r.status(err)
@@ -74,6 +81,25 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	return fuse.OK
 }
 
+// lookupForOutsider is for a program outside the mount's pid namespace. After a refusal, Linux 6.1 drops the name, and unmounts
+// all that is mounted on it or below it. So a name keeps its node, without attributes, and the request for those is refused.
+func (f *fileSystem) lookupForOutsider(at place, out *fuse.EntryOut) fuse.Status {
+	known := f.table.Dentry(at)
+	if known == nil {
+		return fuse.EACCES
+	}
+	n := known.Node()
+	if attr := f.table.LastAttr(n); attr.IsSymlink() {
+		// The kernel would follow it without another request. Only this error and EINTR, which programs repeat, keep the name.
+		return fuse.Status(syscall.ENOMEM)
+	} else if !f.enterSecret(n, out) {
+		return fuse.EACCES
+	}
+	f.markHeld(n)
+	f.forgetAttr(n)
+	return fuse.OK
+}
+
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// A directory's locks are on its node. A rename must not find one node under both its names, and nobody follows what is set aside.
@@ -85,29 +111,36 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil
 	}
-	if r.needsOwnNode(at, attr.Node) {
+	if at.Dir.hasFailed() {
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	}
-	isSecond := r.mayBeSecondWalk(attr.Node) // This walk is for an open, which has no try left.
+	isSecond := r.mayBeSecondWalk() // This walk is for an open, which has no try left.
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
 	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
 	switch {
-	case waits && !isSecond && !r.keepsUsualNode(attr), waits && r.caller.Pid == 0 && r.needsHandOver(attr):
+	case waits && !isSecond && !r.keepsUsualNode(attr):
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
-	case waits && !isSecond, isSecond && !r.mayBeRenamesTarget(at, attr.Node):
+	case waits && !isSecond, isSecond && !r.mayBeRenamesTarget(attr.Node):
 		return r.enterFile(at, attr, inodes.LinkState{}, waits, out)
 	}
 	known, others, checked := r.table.UncheckedNames(at, attr, maxOtherNames+1)
+	if len(others) > maxOtherNames {
+		hasManyFormerNames := r.table.NameCount(known) > int(attr.Links)+maxOtherNames
+		if hasManyFormerNames && !isEndpoint(attr) && r.table.RetireUnlessOpen(known) {
+			return r.enterFile(at, attr, inodes.LinkState{}, waits, out)
+		}
+		others, checked = r.possibleSources(at, attr), inodes.LinkState{}
+	}
 	lost, simultaneous, err := r.lostNames(attr, others)
 	checked.Simultaneous = simultaneous
 	switch {
 	case err != nil:
 		return err
-	case len(lost) > 0 && (len(others) <= maxOtherNames || isEndpoint(attr) || attr.Links > 1 && r.table.IsOpen(known)) && !r.systemCall().MayRename():
+	case len(lost) > 0 && !r.mayBeRenamesTarget(attr.Node):
 		checked = inodes.LinkState{} // The node may be in use without a handle: by O_PATH, or as a socket or a FIFO.
 	case len(lost) > 0 && r.table.RetireUnlessOpen(known):
 		checked = inodes.LinkState{}
@@ -118,25 +151,38 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	return r.enterFile(at, attr, checked, waits, out)
 }
 
-// sighting is what a thread's lookup has found.
-type sighting struct {
-	file client.Node
-	at   client.Place // Zero once it has been found under two names in a row.
+// lastLookups has a thread's latest lookups of two different names. The kernel looks up a
+// rename's source and then its target, each perhaps twice, with no other request between them.
+type lastLookups struct {
+	latest, previous client.Place
+	found, foundThen client.Node
+	// isComplete says that none of the present call is missing, as after a remount or among very many threads.
+	isComplete bool
 }
 
-// mayBeRenamesTarget is for a lookup that may belong to an open's second walk. It may also belong to a later call, or to
-// another hidden caller's. A rename must pass the check for a move, or two mounts could both win it (see lostNames).
-func (r *request) mayBeRenamesTarget(at place, file client.Node) bool {
-	if call := r.systemCall(); call != caller.Unknown || r.caller.Pid == 0 || !r.reopens.has(r.caller.Pid) {
-		return call.MayRename()
+func (l *lastLookups) note(at client.Place, found client.Node) {
+	if at != l.latest {
+		l.previous, l.foundThen = l.latest, l.found
 	}
-	// The lookup of its source comes just before, and each name may be looked up twice.
-	now := sighting{file, at.ByID()}
-	if last, found := r.sightings.Load(r.caller.Pid); found && last.(sighting).file == file && last != now {
-		now.at = client.Place{}
+	l.latest, l.found = at, found
+}
+
+// mayBeRenamesTarget reports whether the lookup may be that of the target of a rename whose source was found to be the same file.
+// Such a lookup must pass the check for a move, or two mounts could both win the rename (see lostNames).
+func (r *request) mayBeRenamesTarget(file client.Node) bool {
+	last := r.ownWalker().lookups
+	return (!last.isComplete || last.foundThen == file) && r.systemCall().MayRename()
+}
+
+// possibleSources returns the names under which the source of such a rename may have been found.
+func (r *request) possibleSources(at place, attr client.Attr) []client.Place {
+	if !r.mayBeRenamesTarget(attr.Node) {
+		return nil
+	} else if last := r.ownWalker().lookups; last.isComplete {
+		return []client.Place{last.previous}
 	}
-	r.sightings.Store(r.caller.Pid, now)
-	return now.at == client.Place{}
+	_, all, _ := r.table.UncheckedNames(at, attr, math.MaxInt)
+	return all
 }
 
 // isEndpoint reports whether programs meet at a file's node, so that a new one would part them.
@@ -145,10 +191,10 @@ func isEndpoint(attr client.Attr) bool {
 	return kind == syscall.S_IFSOCK || kind == syscall.S_IFIFO
 }
 
-// keepsUsualNode spares an open its second walk, and is the only chance for one with O_PATH. A reader may have to do with a twin.
+// keepsUsualNode spares an open its second walk, and is the only chance for one with O_PATH.
 func (r *request) keepsUsualNode(attr client.Attr) bool {
 	call := r.systemCall()
-	return call.OpensPath() || call.Opens() && !r.table.Usual(attr.Node).mayHaveLockedPages() && !r.needsHandOver(attr)
+	return call.OpensPath() || call.Opens() && !r.needsHandOver(attr)
 }
 
 // enterFile gives the kernel a live file's usual node. A write that waits may have a page locked, for which only the open should wait.
@@ -163,7 +209,7 @@ func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState
 	return nil
 }
 
-// standIn marks a node that only one lookup gives. An open of it is sent back (twins.go).
+// standIn marks a node that only one lookup gives. An open of it is sent back (usual_node.go).
 type standIn struct {
 	// If the file has moved, these are its usual node and that node's former names. Otherwise
 	// a write to the file is waiting for another client.
@@ -178,7 +224,7 @@ type standIn struct {
 // for hard links, reports success and asks nobody. That would be wrong if another client had
 // moved the file from the first name to the second between the two lookups.
 func (r *request) lostNames(attr client.Attr, others []client.Place) (lost []client.Place, simultaneous bool, _ error) {
-	if attr.Links <= 1 || len(others) > maxOtherNames {
+	if attr.Links <= 1 {
 		return others, false, nil
 	}
 	simultaneous = len(others) > 0

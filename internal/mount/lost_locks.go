@@ -11,18 +11,12 @@ import (
 
 // A reset frees a stuck mount, but a program that has lost a lock in the fence must not go on as if it had it.
 // A lock goes with its descriptor, so whoever has that file open at the first request after the loss counts as its holder.
-// They and their descendants are refused as a failed task is, until the lock has been let go. So is a caller who cannot be told from them.
+// They and their descendants are refused as a failed task is, until the lock has been let go.
 
 // formerHolders has those processes, by the handle that has lost the lock. The zero value is ready.
 type formerHolders struct {
 	mu     sync.Mutex // It is held while their files in procfs are read.
-	byLoss map[loss]*caller.Family
-}
-
-// loss is a lost lock as one procfs shows it. A mount in a container may have callers of both kinds.
-type loss struct {
-	file   *client.File
-	procfs caller.Host
+	byLoss map[*client.File]*caller.Family
 }
 
 // mayActUnderLostLock reports whether the caller may be one of them.
@@ -32,37 +26,25 @@ func (r *request) mayActUnderLostLock() bool {
 	if len(lost) == 0 || r.ignoresLocks && !slices.ContainsFunc(lost, func(f *client.File) bool { return f.Node() == r.node.ID }) {
 		return false
 	}
-	families := r.familiesOf(lost)
-	acts, known := r.ask(patiently, func(t caller.Thread) bool {
-		r.formerHolders.mu.Lock()
-		defer r.formerHolders.mu.Unlock()
-		return slices.ContainsFunc(families, func(f *caller.Family) bool { return f.Has(t) })
-	})
-	return !r.ignoresLocks && (acts || !known) && r.client.KeepsLostLocks(r.ctx)
+	return r.isFormerHolder(lost) && !r.ignoresLocks && r.client.KeepsLostLocks(r.ctx)
 }
 
-func (r *request) familiesOf(lost []*client.File) (families []*caller.Family) {
-	all, procfs := &r.formerHolders, r.host
-	if r.kernel.Relieve(); caller.IsVisible(r.caller.Pid) {
-		procfs = "/proc"
-	}
+func (r *request) isFormerHolder(lost []*client.File) bool {
+	all := &r.formerHolders
+	r.kernel.Relieve()
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byLoss == nil {
-		all.byLoss = map[loss]*caller.Family{}
+		all.byLoss = map[*client.File]*caller.Family{}
 	}
-	maps.DeleteFunc(all.byLoss, func(l loss, _ *caller.Family) bool { return !slices.Contains(lost, l.file) })
+	maps.DeleteFunc(all.byLoss, func(file *client.File, _ *caller.Family) bool { return !slices.Contains(lost, file) })
 	for _, file := range lost {
-		l := loss{file, procfs}
-		if all.byLoss[l] == nil {
-			all.byLoss[l] = caller.FamilyOf(procfs, r.kernel.Number(), inodeNumber(file.Node()))
-			if !caller.IsVisible(r.caller.Pid) && !r.host.ShowsAll() {
-				r.log.Warn("without --host-proc, changes are refused even after a reset, until the holder of a lost lock lets go", "inode", file.Node().Ino)
-			}
+		if all.byLoss[file] == nil {
+			all.byLoss[file] = caller.FamilyOf(r.kernel.Number(), inodeNumber(file.Node()))
 		}
-		families = append(families, all.byLoss[l])
 	}
-	return families
+	thread := caller.Seen(r.caller.Pid)
+	return slices.ContainsFunc(lost, func(file *client.File) bool { return all.byLoss[file].MayHave(thread) })
 }
 
 // barred returns an origin whose changes the client refuses.

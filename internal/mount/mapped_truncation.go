@@ -1,60 +1,73 @@
 package mount
 
 import (
-	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/mapped"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // The kernel writes no page of a file back while it waits for the answer to a truncation, which must still follow
-// the mapped writes to that file (P2).
+// the mapped writes to that file (P2). So the mount reads those pages out of the kernel, and saves them itself.
 
-// sendsTruncationBack is for one by path, which is confirmed before its answer. It waits for them during its second walk (unlocked_wait.go).
-func (r *request) sendsTruncationBack(in *fuse.SetAttrIn) bool {
-	if in.Valid&fuse.FATTR_FH != 0 {
-		return false
-	}
-	r.secondWalks.take(in.Pid) // Or the thread's next change would pass for a second walk.
-	return !r.secondTruncations.take(in.Pid) && in.Size > 0 && r.node.mapped.MayHaveWrites() && r.systemCall().Number == unix.SYS_TRUNCATE
-}
-
-// precedeUnseenTruncation is for a lookup that has found a file. A call that cannot be traced is not sent back, so it waits here, whatever it is.
-func (r *request) precedeUnseenTruncation(file client.Node) error {
-	if r.mappings.IsEmpty() || !r.self.pinned.isOpen() { // Without that, the pages would have to be dropped.
-		return nil
-	}
-	n := r.table.Usual(file)
-	if n == nil || !n.mapped.MayHaveWrites() || r.systemCall() != caller.Unknown {
-		return nil
-	}
-	return r.awaitMappedWritesFor(mapped.Change{Only: &n.mapped, SkipsOtherWriters: true, GivesUp: r.client.LacksRoom})
-}
-
-// noteIfTruncating accompanies ESTALE. The kernel repeats a truncation only once, but that of another call must not count.
-func (r *request) noteIfTruncating() {
-	const getAttr, readLink, getXattr = 3, 5, 22 // From linux/fuse.h.
-	switch r.op {
-	case opLookup, getAttr, opSetAttr, readLink, getXattr:
-		var watch caller.Watch
-		defer watch.Close()
-		if call := watch.SystemCall(r.caller.Pid); call == caller.Unknown || call.Number == unix.SYS_TRUNCATE {
-			r.secondTruncations.note(r.caller.Pid, false)
+// awaitMappedWritesBeforeTruncation leaves out those that the truncation cuts off, which might have to wait for room.
+func (r *request) awaitMappedWritesBeforeTruncation(size uint64) error {
+	f, n := r.fileSystem, r.node
+	var limit atomic.Uint64
+	var failure atomic.Pointer[error]
+	limit.Store(size)
+	save := func() {
+		if err := f.savePages(n, limit.Swap(math.MaxUint64)); err != nil { // Any later call is for another change.
+			failure.Store(&err)
 		}
 	}
+	if err := r.awaitMappedWritesFor(mapped.Change{Blocks: &n.mapped, SyncRest: save}); err != nil {
+		return err
+	} else if err := failure.Load(); err != nil {
+		return fmt.Errorf("%w: the mapped writes before a truncation cannot be saved: %s", syscall.EIO, (*err).Error())
+	}
+	return nil
 }
 
-// truncationContext is for one by descriptor. The kernel writes the pages back after the answer, and only then
-// unlocks the node. So the truncation begins a run (runs.go), and is committed only once that has ended.
-func (r *request) truncationContext(change client.AttrChange) context.Context {
-	if change != (client.AttrChange{Size: change.Size}) || *change.Size == 0 || !r.node.mapped.MayHaveWrites() {
-		return r.ctx
+// savePages saves the mapped writes below an offset, without any write-back.
+func (f *fileSystem) savePages(n *node, end uint64) error {
+	offsets := n.mapped.PagesBelow(end)
+	if len(offsets) == 0 {
+		return nil
 	}
-	c := &run{fs: r.fileSystem, node: r.node, thread: r.caller.Pid, unordered: true, truncates: true}
-	c.locked(func() { r.node.runs.current = c })
-	return client.Within(r.ctx, c)
+	// The way to the node must not need the lock of the top, whose holder may be waiting for this file's write-backs.
+	if !f.self.pinSoon() {
+		return errUnpinned
+	}
+	n.borrowing.Lock()
+	defer n.borrowing.Unlock()
+	handle, found := n.pages.MappableHandle()
+	if !found {
+		return nil
+	}
+	file, page := writeBackFile{f.files.get(handle), f, n}, make([]byte, spans.PageSize)
+	own := request{fileSystem: f, node: n}
+	return f.readOwnPages(n, func(fd int) {
+		for _, offset := range offsets {
+			if !f.kernel.CopiesWriteBacks() && isClean(fd, offset) { // A page whose copy is held back counts as clean.
+				continue
+			}
+			n.mapped.SavePage(f.ctx, file, offset, own.disown, func() []byte {
+				size, _ := unix.Pread(fd, page, int64(offset)) // It fails if the kernel lacks that page.
+				return page[:max(size, 0)]
+			})
+		}
+	})
+}
+
+// isClean reports whether a page is known to have no unsaved stores. Linux tells that from 6.5 on.
+func isClean(fd int, offset uint64) bool {
+	var pages unix.Cachestat_t
+	err := unix.Cachestat(uint(fd), &unix.CachestatRange{Off: offset, Len: spans.PageSize}, &pages, 0)
+	return err == nil && pages.Dirty+pages.Writeback == 0
 }

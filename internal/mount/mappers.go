@@ -2,13 +2,10 @@ package mount
 
 import (
 	"slices"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
@@ -25,75 +22,6 @@ func (r *request) mapsForWriting(limit time.Duration) (maps, known bool) {
 	return within(limit, func() (bool, bool) { return caller.MapsForWriting(thread, device, inode) })
 }
 
-// mapperSearch is the latest search of all processes for a node's writable mappings. Its fills share that.
-type mapperSearch struct {
-	mu      sync.Mutex // It is held during a search.
-	found   bool
-	expires time.Time
-}
-
-// searchOneIn is the part of the time that those searches may take.
-const searchOneIn = 5
-
-// mayBeMappedForWriting asks the same of every process, and is true in doubt. The caller and those
-// that have opened the file are looked at each time, and the others only now and then.
-func (r *request) mayBeMappedForWriting(byMappableHandle bool) bool {
-	procfs, device, inode, search := r.host, r.kernel.Number(), inodeNumber(r.node.ID), &r.node.mapperSearch
-	r.acquire(&search.mu)
-	defer search.mu.Unlock()
-	if search.found && time.Now().Before(search.expires) {
-		return true
-	}
-	showsAll, suspects := procfs.ShowsAll(), append(r.mappableOpeners(), r.caller.Pid)
-	if !showsAll {
-		procfs = "/proc"
-	}
-	mayMap := func(thread uint32) bool {
-		maps, known := caller.MapsForWriting(thread, device, inode)
-		return maps || !known && !showsAll
-	}
-	r.kernel.Relieve()
-	if maps, known := within(lookLimit, func() (bool, bool) { return slices.ContainsFunc(suspects, mayMap), true }); maps || !known {
-		return true
-	}
-	if began := time.Now(); began.After(search.expires) || byMappableHandle && !caller.IsVisible(r.caller.Pid) {
-		maps, known := within(lookLimit, func() (bool, bool) { return procfs.MapsForWriting(device, inode), true })
-		search.found, search.expires = maps || !known, began.Add(searchOneIn*time.Since(began))
-	}
-	return search.found
-}
-
-// mappableOpeners returns the processes that have opened the request's node for reading and writing.
-func (r *request) mappableOpeners() (processes []uint32) {
-	for _, handle := range r.node.pages.MappableHandles() {
-		if entry, isOpen := r.audiences.Load(handle); isOpen {
-			a := entry.(*audience)
-			a.mu.Lock()
-			processes = append(processes, a.crew[:min(1, len(a.crew))]...)
-			a.mu.Unlock()
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(processes)))
-}
-
-// hostSearchPause is the time between one fill's searches of the host's procfs.
-const hostSearchPause = 2 * time.Second
-
-// mapper describes the caller of a fill. A hidden one has ended if nobody is left who could have its handle.
-func (r *request) mapper() client.Mapper {
-	searched := time.Now()
-	return client.Mapper{
-		IsWritable: r.mayBeMappedForWriting,
-		HasEnded: func() bool {
-			if caller.IsVisible(r.caller.Pid) || time.Since(searched) < hostSearchPause {
-				return false
-			}
-			defer func() { searched = time.Now() }()
-			return !r.host.MayHaveWriter(r.kernel.Number(), inodeNumber(r.node.ID))
-		},
-	}
-}
-
 func (f *fileSystem) watchMapper(a *audience, process uint32) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -103,6 +31,12 @@ func (f *fileSystem) watchMapper(a *audience, process uint32) {
 	if exit := f.exits.Watch(process); exit != nil {
 		a.mappers = append(a.mappers, exit)
 	}
+}
+
+func (a *audience) hasMappers() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.mappers) > 0
 }
 
 func (a *audience) isOfCrewLocked(process uint32) bool {
@@ -115,10 +49,11 @@ func (a *audience) indexOfMapperLocked(process uint32) int {
 
 // noteCloseByMapper watches a process from its close on only if it has kept a mapping. One that has no pages yet is found by its first fill.
 func (r *request) noteCloseByMapper(in *fuse.FlushIn) {
-	if !r.node.mapped.MayHaveWrites() || !r.node.pages.IsMappable(in.Fh) {
+	a := r.audienceOf(in.Fh)
+	if !r.node.pages.IsMappable(in.Fh) || !r.node.mapped.MayHaveWrites() && !a.hasMappers() {
 		return
 	}
-	a, process := r.audienceOf(in.Fh), caller.Process(in.Pid)
+	process := caller.Process(in.Pid)
 	a.mu.Lock()
 	isOfCrew, isWatched := a.isOfCrewLocked(process), a.indexOfMapperLocked(process) >= 0
 	a.mu.Unlock()
@@ -138,13 +73,12 @@ func (r *request) noteCloseByMapper(in *fuse.FlushIn) {
 	}
 }
 
-// forgetMappers reports whether a signal has ended any of a handle's. A mere worker's SIGTERM does not count, since a pool ends idle ones so.
+// forgetMappers reports whether a signal may have ended any of a handle's.
 func (f *fileSystem) forgetMappers(a *audience) (died bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, exit := range a.mappers {
-		signal := exit.Signal()
-		died = died || signal != 0 && (signal != syscall.SIGTERM || a.isOfCrewLocked(exit.Process))
+		died = died || exit.MayBeKilled()
 		f.exits.Forget(exit)
 	}
 	a.mappers = nil

@@ -38,7 +38,6 @@ func (r *request) beginMapping(file *client.File) error {
 
 // noteMapper makes later changes wait for the request's file, if that is mappable.
 func (r *request) noteMapper() {
-	r.node.mapped.AddUser(r.caller.Uid)
 	if r.mappings.Add(&r.node.mapped, mappedNode{r.fileSystem, r.node}) {
 		go r.self.pin()
 	}
@@ -50,17 +49,15 @@ func (r *request) awaitMappedWrites() error {
 	return r.awaitMappedWritesFor(mapped.Change{SkipsOtherWriters: r.node.ID.SnapDir})
 }
 
-// awaitMappedWritesOfOthers is for a truncation, during which the kernel cannot write its file back.
-func (r *request) awaitMappedWritesOfOthers() error {
-	return r.awaitMappedWritesFor(mapped.Change{Blocks: &r.node.mapped})
-}
-
 // offerMappedWrites is for a snapshot or a rollback, which must wait for no other client (P5).
 func (r *request) offerMappedWrites() error {
 	return r.awaitMappedWritesFor(mapped.Change{SkipsOtherWriters: true})
 }
 
 func (r *request) awaitMappedWritesFor(change mapped.Change) error {
+	if r.op == opSetAttr && change.Blocks == nil {
+		r.node.runs.noteMayTruncate(false)
+	}
 	if r.mappings.Await(r.ctx, change) != nil {
 		return unix.EINTR
 	}
@@ -75,7 +72,7 @@ func (r *request) awaitMappedWritesBefore(in *fuse.WriteIn, c *run) (*run, error
 	var change mapped.Change
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		piece := spans.Of(in.Offset, in.Offset+uint64(in.Size)).WholePages()
-		change.Blocks, change.SyncRest = &r.node.mapped, func() { _ = mappedNode{r.fileSystem, r.node}.syncAround(piece) }
+		change.Blocks, change.SyncRest = &r.node.mapped, func() { _ = mappedNode{r.fileSystem, r.node}.syncAll(piece) }
 	}
 	for patience := piecePatience; c.hasEarlierPiece() && !r.mappings.IsEmpty() && r.ctx.Err() == nil; patience *= 2 {
 		ctx, cancel := context.WithTimeout(r.ctx, patience)
@@ -106,18 +103,23 @@ type mappedNode struct {
 var errUnpinned = errors.New("the mount cannot reach its files without the lock of its top")
 
 // Sync opens the file, since FUSE has no message that writes pages back and keeps them.
-func (m mappedNode) Sync() error { return m.syncAround(spans.Span{}) }
+func (m mappedNode) Sync() error { return m.syncAll(spans.Span{}) }
 
-// syncAround leaves out some pages, whose bytes the mount has yet to accept.
-func (m mappedNode) syncAround(spared spans.Span) error {
+// syncAround leaves out some pages, whose bytes the mount has yet to accept. isFree is false if the kernel may have held some back (held_back.go).
+func (m mappedNode) syncAround(spared spans.Span) (isFree bool, err error) {
 	f := m.fs
 	if !f.self.pinned.isOpen() {
-		return errUnpinned // The change that waits may hold that lock.
+		return false, errUnpinned // The change that waits may hold that lock.
 	}
 	own := &ownOpen{released: make(chan struct{})}
-	err := f.self.call(m.node, func(path string) error { return f.ownOpens.sync(path, own, spared) })
+	err = callBy(f.openOften, m.node, func(path string) error {
+		return f.ownOpens.use(path, own, func(fd int) {
+			syncAround(fd, spared)
+			isFree = m.node.runs.holdsNothingBack()
+		})
+	})
 	if err != nil || !own.seen.Load() || !f.kernel.CopiesWriteBacks() {
-		return err
+		return true, err
 	}
 	// This kernel does not wait for the answers. But the release queues behind the write-backs.
 	select {
@@ -125,7 +127,7 @@ func (m mappedNode) syncAround(spared spans.Span) error {
 		f.kernel.AwaitWriteBacks(m.node.Number)
 	case <-f.ctx.Done():
 	}
-	return nil
+	return isFree, nil
 }
 
 func (m mappedNode) DropPages() {
@@ -138,7 +140,7 @@ func (m mappedNode) AwaitsOtherWriter(ctx context.Context) bool {
 	return err == nil && m.fs.client.AwaitsOtherWriter(ctx, m.node.ID)
 }
 
-// ownOpens has the files that the mount opens to sync them. Their handles stand for no file of the client.
+// ownOpens has the files that the mount opens to sync them, or to read their pages. Their handles stand for no file of the client.
 type ownOpens struct {
 	byThread sync.Map // Has an *ownOpen for each thread that is opening one.
 	byHandle sync.Map // Has the same until the release.
@@ -146,26 +148,46 @@ type ownOpens struct {
 }
 
 type ownOpen struct {
-	seen     atomic.Bool // It is not, if the kernel numbers callers in another pid namespace.
+	seen     atomic.Bool // The open has reached this mount, so a release will follow.
+	cached   bool
 	released chan struct{}
 }
 
 func isOwn(handle uint64) bool { return handle >= device.OwnHandles }
 
-// sync needs a thread to itself.
-func (all *ownOpens) sync(path string, own *ownOpen, spared spans.Span) error {
+// use needs a thread to itself.
+func (all *ownOpens) use(path string, own *ownOpen, do func(fd int)) error {
 	thread := uint32(unix.Gettid())
 	all.byThread.Store(thread, own)
 	defer all.byThread.Delete(thread)
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
-		if spared.Start > 0 { // A length of 0 means all the rest.
-			_ = unix.SyncFileRange(fd, 0, int64(spared.Start), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-		}
-		_ = unix.SyncFileRange(fd, int64(spared.End), 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) // The write-backs report their own errors.
+		do(fd)
 		unix.Close(fd)
 	}
 	return err
+}
+
+func syncAround(fd int, spared spans.Span) {
+	if spared.Start > 0 { // A length of 0 means all the rest.
+		_ = unix.SyncFileRange(fd, 0, int64(spared.Start), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
+	_ = unix.SyncFileRange(fd, int64(spared.End), 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) // The write-backs report their own errors.
+}
+
+// readOwnPages gives a function a descriptor that reads only what the kernel has in its pages. A read of any other page fails.
+func (f *fileSystem) readOwnPages(n *node, read func(fd int)) error {
+	result := make(chan error, 2)
+	go func() { // Before Linux 5.16 the close waits for write-backs. It ends with the kernel's connection at the latest.
+		result <- f.self.call(n, func(path string) error {
+			return f.ownOpens.use(path, &ownOpen{cached: true, released: make(chan struct{})}, func(fd int) {
+				_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) // It only spares failed reads.
+				read(fd)
+				result <- nil
+			})
+		})
+	}()
+	return <-result
 }
 
 func (all *ownOpens) isOpening(thread uint32) bool {
@@ -173,13 +195,16 @@ func (all *ownOpens) isOpening(thread uint32) bool {
 	return found
 }
 
-// answer answers an open if it is one of sync's.
+// answer answers an open if it is one of use's.
 func (all *ownOpens) answer(in *fuse.OpenIn, out *fuse.OpenOut) bool {
 	own, found := all.byThread.Load(in.Pid)
 	if !found {
 		return false
 	}
-	out.Fh, out.OpenFlags = device.OwnHandles+all.count.Add(1), fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
+	out.Fh, out.OpenFlags = device.OwnHandles+all.count.Add(1), fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH
+	if !own.(*ownOpen).cached {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
 	all.byHandle.Store(out.Fh, own)
 	own.(*ownOpen).seen.Store(true)
 	return true

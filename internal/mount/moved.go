@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,6 +52,8 @@ const (
 // moves is what the mount is doing about directories that other clients have moved.
 type moves struct {
 	places chan struct{} // Has an element for each guide that walks.
+	// shifts grows before each answer upon which the kernel may give a directory another parent.
+	shifts atomic.Uint64
 
 	mu      sync.Mutex
 	guides  map[uint32]*guide // By their threads.
@@ -98,14 +101,14 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 	climbs := r.moves.climbs(r.caller.Pid, r.node)
 	for guides, tries, isStuck := 0, 0, false; ; ctx, guides = r.ctx, guides+1 {
 		era := r.client.Era()
-		attr, at, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
+		attr, at, err := r.client.StatPlace(ctx, r.node.ID, client.Latest)
 		if err == nil {
 			err = r.refuseIfSetAside(at, era)
 		}
 		switch {
 		case isGone(err) || err == nil && at == (client.Place{}):
 			return attr, cmp.Or(r.letIntoRemoved(err), err)
-		case err != nil || r.table.IsIn(r.node, at.Dir):
+		case err != nil || r.table.IsIn(r.node, at.Dir.Ino):
 			return attr, err
 		case guides == 0:
 			climbs = climbs || r.mayClimbUnseen()
@@ -188,8 +191,8 @@ func (r *request) follow(ctx context.Context, to route, patience time.Duration) 
 func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _ error) {
 	var names []string
 	views := r.viewsAbove(r.node)
-	for dir != client.Root && views[dir] == nil {
-		_, at, err := r.client.StatDir(ctx, dir, client.Latest)
+	for dir != client.Root && views[dir.Ino] == nil {
+		_, at, err := r.client.StatPlace(ctx, dir, client.Latest)
 		if err != nil {
 			return nil, err
 		} else if at == (client.Place{}) || len(names) == realm.MaxDepth { // Moves can make it seem a loop.
@@ -197,8 +200,8 @@ func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _
 		}
 		names, dir = append(names, at.Name), at.Dir
 	}
-	if views[dir] != nil { // A task's directory must stay in its view.
-		names = append(names, r.table.NamesUpFrom(views[dir])...)
+	if views[dir.Ino] != nil { // A task's directory must stay in its view.
+		names = append(names, r.table.NamesUpFrom(views[dir.Ino])...)
 	}
 	return stepsOf(names), nil
 }
@@ -318,6 +321,7 @@ func (f *fileSystem) offer(g *guide, at place) bool {
 	begun, taken := f.table.BeginMove(g.node, at)
 	if begun {
 		g.offered = at
+		f.moves.shifts.Add(1)
 	} else if taken {
 		g.taken = at.Dir
 	}

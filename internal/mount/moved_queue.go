@@ -48,7 +48,7 @@ func (r *request) lookupSource(g *guide, to *route, at place, out *fuse.EntryOut
 	if at.Dir != r.table.Parent(g.node) {
 		return false
 	}
-	attr, now, err := r.client.StatDir(r.ctx, g.node.ID, client.Latest)
+	attr, now, err := r.client.StatPlace(r.ctx, g.node.ID, client.Latest)
 	if err != nil || now.Dir != to.Dir {
 		return false
 	}
@@ -75,10 +75,11 @@ func (f *fileSystem) renameForGuide(in *fuse.RenameIn) (status fuse.Status, answ
 		return fuse.OK, false
 	}
 	// A real file can have the alias as its name, and another directory can have taken the new parent's path.
-	if !g.hasSource || parent.ID != g.queued.Dir {
+	if !g.hasSource || parent.ID.Ino != g.queued.Dir.Ino || parent.ID.ReadOnly() {
 		return fuse.EBUSY, true
 	}
 	g.renamedTo = parent
+	m.shifts.Add(1)
 	return fuse.OK, true
 }
 

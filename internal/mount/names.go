@@ -34,11 +34,14 @@ func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name str
 	if err == nil {
 		r.enter(at, attr, out)
 	}
+	if err == nil && attr.IsDir() {
+		r.noteMadeDir(attr.Node, at)
+	}
 	return r.status(err)
 }
 
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	r := f.begin(interrupt, &in.InHeader)
+	r := f.begin(interrupt, &in.InHeader, f.table.Node(in.Oldnodeid))
 	defer r.end()
 	if r.waitsUnlocked {
 		f.relinks.add(linkCall{in.Pid, name})
@@ -46,7 +49,9 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	}
 	at := place{Dir: r.node, Name: name}
 	r.node = f.table.Node(in.Oldnodeid)
-	r.holdsLockOf(r.node)
+	if err := r.noteTakenOut(r.node, at.Dir); err != nil {
+		return r.status(err)
+	}
 	attr, err := f.client.Link(r.ctx, r.node.ID, at.ByID())
 	// A file that has lost its last name may have been replaced, so the kernel must walk again. It
 	// does that once, and a caller who has named the file by a descriptor then comes back with it.
@@ -63,7 +68,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	return r.status(err)
 }
 
-// linkCall has the new name too, since all callers in another pid namespace are thread 0.
+// linkCall has the new name too, so that a thread's next link is not taken for the second try of this one.
 type linkCall struct {
 	thread uint32
 	name   string
@@ -88,7 +93,7 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 }
 
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
-	r := f.begin(interrupt, in)
+	r := f.begin(interrupt, in, f.nodeAt(in.NodeId, name))
 	defer r.end()
 	if r.waitsUnlocked {
 		return r.stale()
@@ -98,7 +103,6 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return fuse.EBUSY
 	}
 	victim := f.table.Dentry(at)
-	r.holdsLocksAt(victim)
 	r.beganWithLookupOf(at)
 	err := r.removing([]*node{at.Dir}, []*dentry{victim}, func(ctx context.Context) error { return f.client.Remove(ctx, at.ByID(), dir) })
 	if err == nil {
@@ -107,7 +111,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil && dir {
 		f.table.NoteRemoval(at, in.Pid)
-		r.forgetWaysThrough(at.ByID())
+		r.noteMovedDir(victim, place{})
 	}
 	return r.status(err)
 }
@@ -124,7 +128,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if status, answered := f.renameForGuide(in); answered {
 		return status
 	}
-	r := f.begin(interrupt, &in.InHeader)
+	r := f.begin(interrupt, &in.InHeader, f.nodeAt(in.NodeId, oldName), f.nodeAt(in.Newdir, newName))
 	defer r.end()
 	flags := client.RenameFlags(in.Flags)
 	from, to := place{Dir: r.node, Name: oldName}, place{Dir: f.table.Node(in.Newdir), Name: newName}
@@ -132,19 +136,27 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		return fuse.EBUSY
 	}
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
-	r.holdsLocksAt(source, target)
 	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) || r.waitsUnlocked {
 		return r.stale()
 	}
 	if to.Dir != from.Dir {
 		r.noteChangeOf(to.Dir)
+		err := r.noteTakenOut(f.nodeAt(in.NodeId, oldName), to.Dir)
+		if flags == client.Exchange && err == nil {
+			err = r.noteTakenOut(f.nodeAt(in.Newdir, newName), from.Dir)
+		}
+		if err != nil {
+			return r.status(err)
+		}
 	}
 	r.beganWithLookupOf(from)
 	rename := func(ctx context.Context) error { return f.client.Rename(ctx, from.ByID(), to.ByID(), flags) }
 	if err := r.removing([]*node{from.Dir, to.Dir}, []*dentry{source, target}, rename); err != nil {
 		return r.status(err)
 	}
-	r.forgetWaysThrough(from.ByID(), to.ByID())
+	if to.Dir != from.Dir {
+		f.moves.shifts.Add(1)
+	}
 	if flags != client.Exchange {
 		from = place{}
 		f.doubtLinks(target)
@@ -154,6 +166,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	f.table.Move(target, from)
 	f.table.Move(source, to)
+	r.noteMovedDir(target, from)
+	r.noteMovedDir(source, to)
 	return fuse.OK
 }
 

@@ -37,24 +37,26 @@ type node struct {
 	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
 	restsUntil time.Time // Set when that has failed.
 
-	task    atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
-	finders finders
+	task atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
 
 	permissions heldPermissions
-	hiddenWalk  *hiddenWalk // See walks.go.
 
-	acl       aclState
-	mapped    mapped.File
-	runs      runs
-	borrowing sync.Mutex  // Held while a read uses one of its handles (read_into_mapping.go).
-	pushing   atomic.Bool // Its owner (permissions.go).
+	acl         aclState
+	mapped      mapped.File
+	runs        runs
+	holder      lockHolder
+	lastPage    lastPage
+	begunAppend atomic.Pointer[begunAppend] // Nil as a rule (whole_append.go).
+	borrowing   sync.Mutex                  // Held while a read uses one of its handles (read_into_mapping.go).
+	pushing     atomic.Bool                 // Its owner (permissions.go).
 
 	ownCalls atomic.Int32 // The mount's own system calls on it that are under way (remount.go).
 
 	givesWaySince atomic.Pointer[time.Time] // Its fills, to a hold (lent_pages.go).
-	mapperSearch  mapperSearch
 
 	clearedIn atomic.Uint64 // Of a directory: an era in which it may be served (set_aside.go).
+
+	loan loan // Of a directory (passing.go).
 
 	preloading sync.Once // See snapshot_pages.go.
 
@@ -73,11 +75,7 @@ func (f *fileSystem) newNode(attr client.Attr) *node {
 
 // enter fills in the answer that a name leads to attr's file or directory.
 func (r *request) enter(at place, attr client.Attr, out *fuse.EntryOut) *node {
-	if !attr.IsDir() && !attr.Node.ReadOnly() && r.receivers.own(at.Dir) {
-		return r.enterStandIn(at, attr, &standIn{}, out)
-	}
 	n := r.table.Enter(at, attr, inodes.LinkState{})
-	r.noteFinder(at, n)
 	r.fillEntry(at, n, attr, out)
 	return n
 }

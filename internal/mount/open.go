@@ -39,12 +39,10 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	if !r.node.ID.ReadOnly() {
 		r.ignoresLocks = in.Flags&openFlags == syscall.O_RDONLY
 		r.attribute(0)
-		if in.Flags&openFlags != syscall.O_RDONLY && r.precedeWriter() != nil {
+		if r.awaitUsualPermissions() != nil {
 			return r.status(syscall.EINTR)
 		}
-		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
-			return fuse.Status(syscall.ESTALE)
-		} else if r.isSentBack(in.Flags) {
+		if r.isSentBack() {
 			return r.sendBack()
 		} else if in.Flags&openFlags != syscall.O_RDONLY {
 			r.noteChangeBelow()
@@ -80,7 +78,6 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 
 // endOpen gives the answer to an open, and remembers the thread if the kernel will try again.
 func (r *request) endOpen(err error) fuse.Status {
-	r.sightings.Delete(r.caller.Pid)
 	status := fuse.Status(syscall.ESTALE)
 	if !errors.Is(err, errWalkAgain) {
 		status = r.status(err)
@@ -88,9 +85,8 @@ func (r *request) endOpen(err error) fuse.Status {
 	if status == fuse.Status(syscall.ESTALE) {
 		r.reopens.add(r.caller.Pid)
 		return r.stale()
-	} else if r.caller.Pid != 0 { // All callers in another pid namespace have this number.
-		r.reopens.remove(r.caller.Pid)
 	}
+	r.reopens.remove(r.caller.Pid)
 	return status
 }
 
@@ -141,7 +137,6 @@ func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *f
 		f.table.Forget(r.node.Number, 1)
 	} else if file.Created() {
 		r.noteMade()
-		r.noteACLTarget(attr)
 	}
 	return r.endOpen(err)
 }

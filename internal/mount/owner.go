@@ -19,7 +19,6 @@ import (
 func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkState, out *fuse.EntryOut) {
 	newOwner := r.hasOtherOwner(r.table.Known(at, attr.Node), attr)
 	n := r.table.Enter(at, attr, checked)
-	r.noteFinder(at, n)
 	r.fillEntry(at, n, attr, out)
 	if newOwner {
 		out.SetAttrTimeout(0)
@@ -39,8 +38,7 @@ func (f *fileSystem) hasOtherOwner(n *node, attr client.Attr) bool {
 // through as that. The kernel's owner can be old, and another mount can change it at any time.
 // A caller whom the kernel cannot have taken for the owner has passed by the needed capabilities.
 func (r *request) setAttrIfAllowed(needed uint64, change client.AttrChange) (client.Attr, error) {
-	isTrusted := r.caller.Uid == 0 && !caller.IsVisible(r.caller.Pid) && !r.node.pushing.Load() && !r.node.permissions.mayNameOwner(0)
-	if needed != 0 && !isTrusted && r.table.MayPassForOwner(r.node, r.caller.Uid) {
+	if needed != 0 && r.table.MayPassForOwner(r.node, r.caller.Uid) {
 		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.ID, change)
 		if client.Errno(err) != syscall.EPERM {
 			return attr, err
@@ -48,25 +46,17 @@ func (r *request) setAttrIfAllowed(needed uint64, change client.AttrChange) (cli
 		if attr, err = r.client.Stat(r.ctx, r.node.ID, client.Latest); err != nil {
 			return attr, err
 		}
-		if is, known := r.isCapable(needed, attr.UID, attr.GID); !is {
-			return attr, r.refuseFormerOwner(attr, known)
+		if !r.isCapable(needed, attr.UID, attr.GID) {
+			return attr, syscall.EPERM
 		}
 	}
 	return r.client.SetAttr(r.ctx, r.node.ID, change)
 }
 
-// refuseFormerOwner leaves a hidden root's next try to the kernel, which sees its capabilities. A call by path gets that try at once.
-func (r *request) refuseFormerOwner(attr client.Attr, isKnown bool) error {
-	if r.caller.Uid != 0 || caller.IsVisible(r.caller.Pid) {
-		return syscall.EPERM
-	}
-	r.node.permissions.tell(permissionsOf(kernelAttr(r.enforceable(attr))))
-	if err := r.settlePermissions(r.node); err != nil {
-		return err
-	} else if isKnown || r.table.IsOpen(r.node) {
-		return syscall.EPERM
-	}
-	return errWalkAgain
+// isCapable reports whether the caller has some capabilities, given as bits, over a file of this owner and group.
+func (r *request) isCapable(needed uint64, uid, gid uint32) bool {
+	r.kernel.Relieve()
+	return caller.Seen(r.caller.Pid).IsCapable(needed, uid, gid)
 }
 
 // capabilitiesFor returns the bits of those that it takes to make a change to another's file.

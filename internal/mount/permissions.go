@@ -21,7 +21,7 @@ import (
 // they have been taken. No older answer can undo that, since each has crossed those calls.
 //
 // The kernel takes no answer at all during a truncation or a fallocate, and those can wait for a client that is cut off.
-// A reader then gets another node (twins.go). A stat goes ahead, since it shows the answer itself and is not judged by it.
+// An open then waits (usual_node.go). A stat goes ahead, since it shows the answer itself and is not judged by it.
 
 // maxHandOvers bounds the tries for a directory. Each takes a walk from the top.
 const maxHandOvers = 10
@@ -48,6 +48,7 @@ type heldPermissions struct {
 	// runs. They are zero once the inode's lock has changed hands.
 	imposed  permissions
 	underWay chan struct{} // Closed at the end of the present hand-over, or nil.
+	deferred func()        // To be called at that end, or nil.
 }
 
 func (h *heldPermissions) locked(do func()) {
@@ -110,12 +111,6 @@ func (f *fileSystem) needsHandOver(attr client.Attr) bool {
 	return f.table.Usual(attr.Node).mayLackPermissions(kernelAttr(f.enforceable(attr)))
 }
 
-// mayNameOwner reports whether a user is the latest owner, or may be until a hand-over has ended.
-func (h *heldPermissions) mayNameOwner(uid uint32) (may bool) {
-	h.locked(func() { may = h.latest.owner.Uid == uid || h.unasked && h.underWay != nil })
-	return may
-}
-
 // offer begins a try at a hand-over, and returns what must follow its success. That reports whether an imposed answer may yet undo it.
 func (h *heldPermissions) offer(attr fuse.Attr) (taken func() (mayBeUndone bool)) {
 	h.mu.Lock()
@@ -150,6 +145,22 @@ func (h *heldPermissions) endTurn() {
 	h.locked(func() {
 		close(h.underWay)
 		h.underWay = nil
+		if h.deferred != nil {
+			h.deferred()
+			h.deferred = nil
+		}
+	})
+}
+
+// betweenHandOvers invalidates the node now, or at the end of the present hand-over, whose answers the kernel would discard.
+// The function must not wait.
+func (h *heldPermissions) betweenHandOvers(invalidate func()) {
+	h.locked(func() {
+		if h.underWay == nil {
+			invalidate()
+		} else {
+			h.deferred = invalidate
+		}
 	})
 }
 
@@ -300,7 +311,7 @@ func (f *fileSystem) lockUntil(n *node, over <-chan struct{}) {
 // the kernel would move a directory to a secret name. If other clients can rename it, only a guide is sure to arrive (moved.go).
 func (r *request) handOverToDir() (again bool) {
 	n := r.node
-	attr, at, err := r.client.StatDir(r.ctx, client.Node{Ino: n.ID.Ino}, client.Recent)
+	attr, at, err := r.client.StatPlace(r.ctx, n.ID.Live(), client.Recent)
 	if err != nil || n.canMove() && at == (client.Place{}) {
 		return false
 	}

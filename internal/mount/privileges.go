@@ -24,7 +24,7 @@ func (r *request) dropPrivileges() {
 // groupFor returns a setgid file's group if the caller is seen to be a member, and otherwise the one that FUSE names.
 func (r *request) groupFor(mode, group uint32) uint32 {
 	if mode&(syscall.S_ISGID|syscall.S_IXGRP) == syscall.S_ISGID && mode&syscall.S_IFMT == syscall.S_IFREG && group != r.caller.Gid {
-		if isMember, _ := r.ask(patiently, func(t caller.Thread) bool { return t.IsIn(group) }); isMember {
+		if r.kernel.Relieve(); caller.Seen(r.caller.Pid).IsIn(group) {
 			return group
 		}
 	}
@@ -45,7 +45,7 @@ func (r *request) setNothing() (client.Attr, error) {
 	case err != nil:
 		return attr, err
 	case !r.hasPrivileges(attr): // It only sets the ctime.
-	case r.mayDropPrivileges(attr):
+	case r.caller.Uid == attr.UID || r.isCapable(1<<unix.CAP_FOWNER, attr.UID, attr.GID):
 		r.dropPrivileges()
 	case r.node.pages.HasAppender() || r.node.pages.HasPlainWriter():
 		if call := r.systemCall(); !call.ChangesByPath() && call.Number != unix.SYS_FCHOWN {
@@ -56,15 +56,6 @@ func (r *request) setNothing() (client.Attr, error) {
 		return attr, syscall.EPERM
 	}
 	return r.client.SetAttr(r.ctx, r.node.ID, client.AttrChange{})
-}
-
-// mayDropPrivileges lets a root do so of whom nothing is known, since to keep the bits is not the safe side.
-func (r *request) mayDropPrivileges(attr client.Attr) bool {
-	if r.caller.Uid == attr.UID || r.caller.Uid != 0 && !caller.IsVisible(r.caller.Pid) {
-		return r.caller.Uid == attr.UID
-	}
-	is, known := r.isCapable(1<<unix.CAP_FOWNER, attr.UID, attr.GID)
-	return is || !known
 }
 
 // dropPrivilegesNow follows dropPrivileges, for a fallocate that may change nothing else.

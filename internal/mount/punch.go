@@ -11,7 +11,7 @@ import (
 // no write-back brings the old bytes back. It ends with a commit, since only the shard knows how many blocks are left.
 func (r *request) punch(in *fuse.FallocateIn) error {
 	file, hole, extends := r.files.get(in.Fh), spans.Of(in.Offset, in.Offset+in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
-	r.node.pages.BeginChange()
+	r.node.pages.BeginChange(r.ctx)
 	nodes := r.holdWriteBacks()
 	err := file.Punch(r.ctx, in.Offset, in.Length, extends)
 	r.node.pages.EndChange()

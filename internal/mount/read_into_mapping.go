@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -12,7 +11,7 @@ import (
 
 // saveIfReadIntoMapping precedes the answer to a direct read. Its errors are those of a write-back, which msync and close report.
 func (r *request) saveIfReadIntoMapping(offset uint64, data []byte) {
-	if len(data) == 0 || r.mappings.IsEmpty() || !caller.IsVisible(r.caller.Pid) {
+	if len(data) == 0 || r.mappings.IsEmpty() {
 		return
 	}
 	r.kernel.Relieve()
@@ -24,7 +23,7 @@ func (r *request) saveIfReadIntoMapping(offset uint64, data []byte) {
 		if to.Device != r.kernel.Number() {
 			continue
 		}
-		for _, n := range r.table.OpenNodes(client.Node{Ino: to.Inode}) {
+		for _, n := range r.table.OpenNodes(r.table.OpenWithNumber(to.Inode)) {
 			r.savePastPages(n, to.Offset, data[to.Start:to.End])
 		}
 	}

@@ -12,23 +12,16 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
-	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 // receiver is a process that has reserved a directory (R21). Its requests pass, and those of its children do not.
-//
-// A hidden process is known by the nodes that it uses. It gets a view of the directory (views.go) under a secret name, its entrance.
-// Every node below that is its own, also those of files, which are twins (twins.go).
 type receiver struct {
-	Process     uint32 // 0 if it is hidden.
+	Process     uint32
 	Reservation client.Reservation
-	Entrance    string // From the directory.
-	Token       uint64 // Of the task that has the view.
-}
 
-func (r receiver) owns(n *node) bool {
-	t := n.task.Load()
-	return t != nil && r.Entrance != "" && r.Token == t.token
+	// Only the hand-over of an earlier release has these.
+	Entrance string
+	Token    uint64
 }
 
 // receivers has them by the open directories through which they asked, so none outlasts its process. The zero value is ready.
@@ -57,7 +50,7 @@ func (all *receivers) edit(change func(map[uint64]receiver)) {
 func (all *receivers) add(handle uint64, r receiver) {
 	all.edit(func(byHandle map[uint64]receiver) {
 		maps.DeleteFunc(byHandle, func(_ uint64, earlier receiver) bool {
-			return r.Process != 0 && earlier.Process == r.Process && earlier.Reservation.Dir == r.Reservation.Dir
+			return earlier.Process == r.Process && earlier.Reservation.Dir == r.Reservation.Dir
 		})
 		byHandle[handle] = r
 	})
@@ -69,13 +62,10 @@ func (all *receivers) remove(handle uint64) {
 	}
 }
 
-// own reports whether a node lies behind an entrance.
-func (all *receivers) own(n *node) bool { return all.heldBy(0, n) != nil }
-
-// heldBy returns the reservations of a thread that asks about a node, in order.
-func (all *receivers) heldBy(thread uint32, n *node) (held []client.Reservation) {
+// heldBy returns the reservations of a thread, in order.
+func (all *receivers) heldBy(thread uint32) (held []client.Reservation) {
 	for _, r := range all.load() {
-		if r.owns(n) || caller.InProcess(thread, r.Process) {
+		if caller.InProcess(thread, r.Process) {
 			held = append(held, r.Reservation)
 		}
 	}
@@ -84,41 +74,22 @@ func (all *receivers) heldBy(thread uint32, n *node) (held []client.Reservation)
 }
 
 // Receive is for root and the directory's owner, who could keep others out with chmod too.
-func (r controlled) Receive(name string, options client.SnapshotOptions) (snapshot client.Snapshot, entrance string, _ error) {
+func (r controlled) Receive(name string, options client.SnapshotOptions) (snapshot client.Snapshot, _ error) {
 	dir, err := r.dir(fuse.X_OK)
 	if err != nil {
-		return snapshot, "", err
+		return snapshot, err
 	} else if !r.isRootOr(dir.UID) {
-		return snapshot, "", syscall.EPERM
+		return snapshot, syscall.EPERM
 	}
 	if err := r.offerMappedWrites(); err != nil {
-		return snapshot, "", err
+		return snapshot, err
 	}
 	options.UID = r.caller.Uid
 	if snapshot, err = r.client.CreateSnapshot(r.ctx, r.node.ID, name, options); !snapshot.Reserves {
-		return snapshot, "", err
+		return snapshot, err
 	}
-	who := r.receivers.load()[r.handle]
-	who.Process, who.Reservation = caller.Process(r.caller.Pid), client.Reservation{Dir: snapshot.Dir, Sequence: snapshot.Sequence}
-	if who.Process == 0 && who.Entrance == "" {
-		if who.Token, who.Entrance, err = r.makeEntrance(); err != nil {
-			return snapshot, "", err
-		}
-	}
-	r.receivers.add(r.handle, who)
-	return snapshot, who.Entrance, nil
-}
-
-// makeEntrance begins a task for which nobody will ask a verdict. So its changes keep the caller's own origin.
-func (r controlled) makeEntrance() (token uint64, entrance string, _ error) {
-	t := r.newTask(nil)
-	t.End()
-	t.origin = *r.origin
-	if err := r.tasks.add(r.handle, t); err != nil {
-		return 0, "", err
-	}
-	name, err := r.NewView(t.token, "", "", control.Backing{Live: true})
-	return t.token, r.tasks.gateName(t.uid) + "/" + name, err
+	r.receivers.add(r.handle, receiver{Process: caller.Process(r.caller.Pid), Reservation: client.Reservation{Dir: snapshot.Dir, Sequence: snapshot.Sequence}})
+	return snapshot, nil
 }
 
 func (r controlled) StopReceiving() { r.receivers.remove(r.handle) }

@@ -37,9 +37,6 @@ const (
 	// ownCallTime is ample for one of the mount's own calls to end, unless a held request is in its way.
 	ownCallTime = 3 * time.Millisecond
 
-	// firstWithLentPages is the first handover.Version whose programs take leases over.
-	firstWithLentPages = 2
-
 	// Saving and restoring a state of this size takes about half a second on a slow machine (journal/remount.md).
 	maxStateBytes, maxMappedBytes, savedNodeBytes = 40 << 20, 32 << 20, 1 << 10
 )
@@ -99,18 +96,17 @@ func (f *fileSystem) remount(ctx context.Context, program *os.File, launch Launc
 
 func (f *fileSystem) handOver(ctx context.Context, program *os.File, launch Launch) error {
 	var sample *os.File
-	if err := f.whenStill(ctx, launch, handover.Version, func(state *State) (err error) {
+	if err := f.whenStill(ctx, launch, func(state *State) (err error) {
 		sample, err = handover.Save(state)
 		return err
 	}); err != nil {
 		return err
 	}
-	version, err := handover.Rehearse(ctx, program, sample)
-	if err := errors.Join(err, sample.Close()); err != nil {
+	if err := errors.Join(handover.Rehearse(ctx, program, sample), sample.Close()); err != nil {
 		return fmt.Errorf("%s: %w", cannotTakeOver, err)
 	}
 	f.log.Info("handing over to another program")
-	return f.whenStill(ctx, launch, version, func(state *State) error {
+	return f.whenStill(ctx, launch, func(state *State) error {
 		saved, err := handover.Save(state)
 		if err != nil {
 			return err
@@ -128,15 +124,14 @@ func (f *fileSystem) handOver(ctx context.Context, program *os.File, launch Laun
 const cannotTakeOver = "the new program cannot take over"
 
 // whenStill calls a function with the mount's state, at a moment when nothing is under way. The mount does nothing meanwhile.
-// The version is the highest that the next program reads.
-func (f *fileSystem) whenStill(ctx context.Context, launch Launch, version uint32, do func(*State) error) error {
+func (f *fileSystem) whenStill(ctx context.Context, launch Launch, do func(*State) error) error {
 	ctx, cancel := context.WithTimeout(ctx, remountPatience)
 	defer cancel()
 	for {
 		if err := f.prepareHold(ctx); err != nil {
 			return fmt.Errorf("the mount cannot be handed over now: %w", err)
 		}
-		if err := f.hold(launch, version, do); !isPassing(err) {
+		if err := f.hold(launch, do); !isPassing(err) {
 			return err
 		} else if wire.Sleep(ctx, holdRest) != nil {
 			return fmt.Errorf("the mount cannot be handed over now: %w; try again", err)
@@ -187,7 +182,7 @@ func (f *fileSystem) shedNodes(ctx context.Context) error {
 }
 
 // hold is one try of whenStill.
-func (f *fileSystem) hold(launch Launch, version uint32, do func(*State) error) error {
+func (f *fileSystem) hold(launch Launch, do func(*State) error) error {
 	began, filter := time.Now(), &holdFilter{fs: f}
 	f.kernel.Hold(filter.passes)
 	defer f.kernel.EndHold()
@@ -195,7 +190,7 @@ func (f *fileSystem) hold(launch Launch, version uint32, do func(*State) error) 
 		err := errCallsUnderWay
 		hasBusyNodes := filter.review()
 		if f.kernel.ReviewHeld() == 0 && !hasBusyNodes {
-			err = f.whileFrozen(&State{Launch: launch, Release: level.Release(), HeldSince: began, LendsPages: true}, version, do)
+			err = f.whileFrozen(&State{Launch: launch, Release: level.Release(), HeldSince: began, LendsPages: true, HasTags: true}, do)
 		}
 		if !isPassing(err) || time.Since(began) > holdLimit {
 			return err
@@ -204,7 +199,7 @@ func (f *fileSystem) hold(launch Launch, version uint32, do func(*State) error) 
 }
 
 // whileFrozen completes a state, and calls a function with it. Background work that begins meanwhile reaches neither the kernel nor a server.
-func (f *fileSystem) whileFrozen(state *State, version uint32, do func(*State) error) error {
+func (f *fileSystem) whileFrozen(state *State, do func(*State) error) error {
 	thaw, isFrozen := f.kernel.Freeze()
 	if !isFrozen {
 		return errCallsUnderWay
@@ -213,7 +208,7 @@ func (f *fileSystem) whileFrozen(state *State, version uint32, do func(*State) e
 	if !f.desk.IsIdle() {
 		return errCallsUnderWay
 	}
-	frozen, err := f.client.Freeze(f.files.all(), version >= firstWithLentPages)
+	frozen, err := f.client.Freeze(f.files.all())
 	if err != nil {
 		return err
 	}

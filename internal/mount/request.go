@@ -10,10 +10,11 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/process/overdue"
 )
 
 // These are from linux/fuse.h.
-const opLookup, opSetAttr, opMknod, opRmdir, opSetXattr, opRemoveXattr, opFsyncDir, opSetLk, opSetLkw = 1, 4, 8, 11, 21, 24, 30, 32, 33
+const opLookup, opSetAttr, opMknod, opRmdir, opSetXattr, opRemoveXattr, opFsyncDir = 1, 4, 8, 11, 21, 24, 30
 
 // request is one request of the kernel, while it is being answered.
 type request struct {
@@ -22,30 +23,37 @@ type request struct {
 	life          *requestContext
 	op            uint32
 	caller        requester
-	opcode        uint32
 	node          *node
 	origin        *client.Origin // Set by attribute.
 	ignoresLocks  bool           // It changes nothing, or has no caller (lost_locks.go).
 	waitsUnlocked bool           // Its answer must be stale() (unlocked_wait.go).
 	locked        []*node        // See holdsLockOf.
 	walker        *walker        // Set if the request has taken its thread's (walks.go).
-	hiddenWalk    *hiddenWalk    // Set if it has begun one.
+	cohort        *overdue.Cohort
+	hasBegunWalk  bool // For the check of a way. Its own reads go on with that.
 }
 
-func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
+// begin takes the files that the kernel has locked for a change of names, any of which may be nil.
+func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader, locked ...*node) request {
 	ctx := &requestContext{fs: f, inner: f.contextOf(header), thread: header.Pid}
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
 	n := f.table.Node(header.NodeId)
-	if held := f.receivers.heldBy(header.Pid, n); held != nil {
+	if held := f.receivers.heldBy(header.Pid); held != nil {
 		ctx.inner = client.Receiving(ctx.inner, held)
 	}
-	r := request{fileSystem: f, ctx: ctx, life: ctx, op: header.Opcode, caller: requester{Caller: header.Caller}, opcode: header.Opcode, node: n}
+	r := request{fileSystem: f, ctx: ctx, life: ctx, op: header.Opcode, caller: requester{Caller: header.Caller}, node: n}
+	r.cohort = f.overdue.Begin()
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if locksItsNode(header.Opcode) {
 		r.holdsLockOf(r.node)
+	}
+	for _, n := range locked {
+		if n != nil {
+			r.holdsLockOf(n)
+		}
 	}
 	if followsMappedWrites(header.Opcode) {
 		r.attribute(0)
@@ -56,16 +64,16 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 }
 
 func (r *request) end() {
+	r.endSteps()
 	for _, n := range r.locked {
 		n.runs.addLockHolders(-1)
+		r.passLockOn(n)
 	}
 	if r.walker != nil {
 		r.walkers.put(r.caller.Pid, r.walker)
 	}
-	if r.hiddenWalk != nil {
-		r.walkers.putHidden(r.node, r.hiddenWalk)
-	}
 	r.life.end()
+	r.cohort.End()
 }
 
 // requestContext ends with its request, with the mount, or when the caller is killed (dying.go).
@@ -168,6 +176,7 @@ func (r *request) status(err error) fuse.Status {
 	}
 	if errno == syscall.EIO {
 		client.FailTasksAfter(r.ctx, err)
+		r.tasks.noteUnreadable(r.node.ID.Snapshot)
 		r.log.Warn("answering EIO", "inode", r.node.ID.Ino, "pid", r.caller.Pid, "error", err)
 	}
 	return fuse.Status(errno)

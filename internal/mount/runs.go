@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,13 +36,20 @@ type runs struct {
 	mu      sync.Mutex // It guards the runs too, and nothing waits while holding it.
 	current *run       // Nil if all pieces so far are known to be whole calls.
 
-	cachedWriters []uint64 // The handles whose writes go through the kernel's pages.
-	lockHolders   int      // The unanswered requests, other than writes, for which the kernel keeps the node locked.
+	cachedWriters []uint64             // The handles whose writes go through the kernel's pages.
+	byWriter      map[uint64]*heldPath // By handle, the markers' ways to the node on a mount that cannot reach itself.
+	way           keptWay
+	lockHolders   int  // The unanswered requests, other than writes, for which the kernel keeps the node locked.
+	mayTruncate   bool // The latest of them is a setattr, and is not known to keep the size.
 
 	size    uint64  // What the kernel has been told last, or has written up to since.
 	resized bool    // It has been told another size since the last piece came.
 	growth  *growth // Nil as a rule.
 	own     ownWrites
+	// formerEnds has the sizes that a lower one has replaced. The kernel may have ignored that, or an append may have taken its offset before.
+	// It also has the greater ones that the kernel may or may not have taken (noteOffered).
+	formerEnds spans.Set
+	rises      atomic.Int32 // The notifications of a greater size that have yet to return.
 
 	appendEnd uint64 // See endEstimate.ofAppend.
 }
@@ -59,7 +67,6 @@ type run struct {
 	answered time.Time
 	// unordered says that the pieces do not follow each other, as those of an asynchronous write need not, or that a write-back is among them.
 	unordered bool
-	truncates bool // It is a truncation, with its write-backs. Any piece comes after its end.
 
 	// start and firstEnd bound the first piece. lengthens says that the kernel's size was below firstEnd when that came.
 	start, firstEnd uint64
@@ -73,7 +80,8 @@ type run struct {
 	// an append's and was probably not its last. Another append cannot begin where that piece ends.
 	overtaken bool
 
-	marker marker
+	marker  marker
+	sources sources
 }
 
 type runPiece struct {
@@ -87,7 +95,7 @@ func (r *request) beginPiece(in *fuse.WriteIn, short bool) *run {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	c := all.current
-	if c != nil && !c.truncates && (c.inFlight > 0 || c.unordered) {
+	if c != nil && (c.inFlight > 0 || c.unordered) {
 		c.unordered = true
 	} else if c == nil || c.handle != in.Fh || c.thread != in.Pid || c.end != in.Offset {
 		c = &run{fs: r.fileSystem, node: r.node, handle: in.Fh, thread: in.Pid, start: in.Offset, firstEnd: end}
@@ -118,14 +126,14 @@ func (c *run) endPiece(isLast bool) {
 	}
 }
 
-// cachedPiece returns the offsets of a cached write's piece that awaits its answer, if there is one.
-func (all *runs) cachedPiece() spans.Span {
+// cachedPieceAndThread returns the offsets of a cached write's piece that awaits its answer, if there is one.
+func (all *runs) cachedPieceAndThread() (thread uint32, piece spans.Span) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if c := all.current; all.isWritingLocked() && c.cached {
-		return spans.Of(c.pieces[len(c.pieces)-1].offset, c.end)
+		return c.thread, spans.Of(c.pieces[len(c.pieces)-1].offset, c.end)
 	}
-	return spans.Span{}
+	return 0, spans.Span{}
 }
 
 // hasEarlierPiece reports whether the piece that awaits its answer follows another.
@@ -134,8 +142,14 @@ func (c *run) hasEarlierPiece() (has bool) {
 	return has
 }
 
+// isAtStartOfRun reports whether that piece is sure to begin its call.
+func (all *runs) isAtStartOfRun() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.current != nil && len(all.current.pieces) == 1
+}
+
 // startOfPresentCall returns the offset at which that piece's call began, or any before the piece's own if it began earlier.
-// It is slow for a hidden caller.
 func (c *run) startOfPresentCall() (start uint64, found bool) {
 	var offset uint64
 	c.locked(func() { offset, found = c.pieces[len(c.pieces)-1].offset, c.synchronous || c.overtaken })
@@ -144,9 +158,6 @@ func (c *run) startOfPresentCall() (start uint64, found bool) {
 	}
 	inode := inodeNumber(c.node.ID)
 	call, found := caller.CurrentWrite(c.thread)
-	if !caller.IsVisible(c.thread) && c.fs.host.ShowsAll() {
-		call, found = c.fs.host.CurrentWrite(caller.File{Device: c.fs.kernel.Number(), Inode: inode})
-	}
 	c.locked(func() {
 		if found = found && call.Inode == inode; found && call.Appends && !c.endsWithLocked(call) {
 			call.Offset = c.afterShortPieceLocked() // A descriptor's position shows where an append began only if another came just before.
@@ -222,23 +233,30 @@ func (all *runs) addLockHolders(count int) {
 // run, and no write-back begins another meanwhile, since a marker could not pass the request.
 func (r *request) holdsLockOf(n *node) {
 	r.locked = append(r.locked, n)
+	n.runs.noteMayTruncate(r.op == opSetAttr)
 	n.runs.addLockHolders(1)
 	n.noteLocked()
 }
 
-// holdsLocksAt is holdsLockOf for the files of a removal or a rename. A name may be nil.
-func (r *request) holdsLocksAt(names ...*dentry) {
-	for _, name := range names {
-		if name != nil {
-			r.holdsLockOf(name.Node())
-		}
+// nodeAt returns what has a name in a directory, or nil.
+func (f *fileSystem) nodeAt(dir uint64, name string) *node {
+	if entry := f.table.Dentry(place{Dir: f.table.Node(dir), Name: name}); entry != nil {
+		return entry.Node()
 	}
+	return nil
 }
 
 // noteSize must precede each answer and notification that gives the kernel a size of the node.
 func (all *runs) noteSize(size uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	all.noteSizeLocked(size)
+}
+
+func (all *runs) noteSizeLocked(size uint64) {
+	if size < all.size {
+		all.addFormerEndLocked(all.size)
+	}
 	all.size, all.resized = size, all.resized || size != all.size
 	if c := all.current; c != nil {
 		c.toldSize = max(c.toldSize, size)
@@ -299,6 +317,13 @@ func (all *runs) release(handle uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.cachedWriters = slices.DeleteFunc(all.cachedWriters, func(other uint64) bool { return other == handle })
+	if len(all.cachedWriters) == 0 {
+		all.way.drop()
+	}
+	if held := all.byWriter[handle]; held != nil {
+		held.close()
+		delete(all.byWriter, handle)
+	}
 }
 
 // writeBackFile makes write-backs part of a run, if the file has a cached writer. The kernel copies such

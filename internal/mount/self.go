@@ -44,6 +44,8 @@ type self struct {
 	name    string   // Of dir.
 	secrets sync.Map // Has a secret for each name that is being looked up.
 
+	keptWays atomic.Int32 // See keptWay.
+
 	top, pinned heldPath        // The copy's top, and dir.
 	copyWanted  context.Context // It ends when the copy is given up, and is nil if there was none.
 	pinner      atomic.Uint32   // The thread that is opening dir, or 0.
@@ -71,6 +73,7 @@ func (s *self) keepCopy(ctx context.Context, owner *sync.WaitGroup, log *slog.Lo
 	top, err := s.kernel.PrivateCopy()
 	if err != nil {
 		log.Warn("this mount has no private copy, so a file that is closed just before its unmount may count as unfinished", "cause", err)
+		go s.pin() // The kernel then keeps the name, so a later pin needs no lock of the top, which a create there holds.
 		return
 	}
 	s.keep(ctx, owner, top)
@@ -84,15 +87,23 @@ func (s *self) keep(ctx context.Context, owner *sync.WaitGroup, top int) {
 	go s.pin() // It ends with the connection at the latest.
 	owner.Go(func() {
 		s.kernel.AwaitUnmount(ctx)
-		s.awaitIdle(ctx)
+		s.closeOnceIdle(ctx, &s.top)
 		giveUp()
-		s.top.close()
-		s.pinned.close()
+		s.closeOnceIdle(ctx, &s.pinned)
 	})
 }
 
 func (s *self) awaitIdle(ctx context.Context) {
 	for s.inUse() && wire.Sleep(ctx, idlePoll) == nil {
+	}
+}
+
+// closeOnceIdle waits until nothing is open, or ctx ends.
+func (s *self) closeOnceIdle(ctx context.Context, h *heldPath) {
+	for !h.closeUnless(s.inUse) {
+		if wire.Sleep(ctx, idlePoll) != nil {
+			h.close()
+		}
 	}
 }
 
@@ -115,11 +126,35 @@ func (s *self) pin() {
 	}
 	s.pinned.set(fd)
 	if !s.top.isOpen() {
-		go func() {
-			s.awaitIdle(context.Background())
-			s.pinned.close()
-		}()
+		go s.closeOnceIdle(context.Background(), &s.pinned)
 	}
+}
+
+// pinSoon reports whether that directory is open, or can be opened without a long wait for the top's lock.
+func (s *self) pinSoon() bool {
+	if s.pinned.isOpen() {
+		return true
+	}
+	s.kernel.Relieve()
+	_, pinned := within(lookLimit, func() (struct{}, bool) { s.pin(); return struct{}{}, s.pinned.isOpen() })
+	return pinned
+}
+
+// staysReachable reports whether a lookup will have a way to start from for as long as the files that are open now stay so.
+func (s *self) staysReachable() bool { return s.top.isOpen() || s.pinSoon() }
+
+// isReachable reports whether a lookup has a way to start from. It sends no request.
+func (s *self) isReachable() bool {
+	if s.top.isOpen() || s.pinned.isOpen() {
+		return true
+	}
+	s.kernel.Relieve()
+	fd, err := device.OpenApart(func() (int, error) { return openPath(s.mountPoint) })
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	return s.kernel.Contains(fd)
 }
 
 // contextOf returns what ends a request's waits. The request of pin may wait for
@@ -135,10 +170,13 @@ func (f *fileSystem) contextOf(in *fuse.InHeader) context.Context {
 func (s *self) open(n *node) (fd int, err error) { return s.lookUp(secret{node: n}) }
 
 // call gives a path of a node to a function, which may make system calls that wait for this mount. See device.Apart.
-func (s *self) call(n *node, do func(path string) error) error {
+func (s *self) call(n *node, do func(path string) error) error { return callBy(s.open, n, do) }
+
+// callBy is call with another way to a descriptor.
+func callBy(open func(*node) (int, error), n *node, do func(path string) error) error {
 	n.ownCalls.Add(1)
 	defer n.ownCalls.Add(-1)
-	fd, err := s.open(n)
+	fd, err := open(n)
 	if err != nil {
 		return err
 	}
@@ -199,22 +237,32 @@ func (h *heldPath) isOpen() bool {
 	return h.open
 }
 
-func (h *heldPath) close() {
+func (h *heldPath) close() { h.closeUnless(func() bool { return false }) }
+
+// closeUnless reports whether the descriptor is closed. Nobody finds it open between the question and that.
+func (h *heldPath) closeUnless(isNeeded func() bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.open {
+	if h.open && !isNeeded() {
 		h.open, _ = false, unix.Close(h.fd) // It is only a path.
 	}
+	return !h.open
+}
+
+// duplicate returns a descriptor that the caller must close.
+func (h *heldPath) duplicate() (fd int, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.open {
+		return -1, unix.EBADF
+	}
+	return unix.FcntlInt(uintptr(h.fd), unix.F_DUPFD_CLOEXEC, 0)
 }
 
 // pathOr returns a path that is valid until done is called. If the descriptor is closed, that is the given one.
 func (h *heldPath) pathOr(other string) (path string, done func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.open {
-		if fd, err := unix.FcntlInt(uintptr(h.fd), unix.F_DUPFD_CLOEXEC, 0); err == nil {
-			return device.PathOf(fd), func() { _ = unix.Close(fd) }
-		}
+	if fd, err := h.duplicate(); err == nil {
+		return device.PathOf(fd), func() { _ = unix.Close(fd) }
 	}
 	return other, func() {}
 }

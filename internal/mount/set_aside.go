@@ -26,10 +26,10 @@ func (r *request) refuseIfSetAside(at client.Place, eraBefore uint64) (err error
 				return err
 			}
 		}
-		if at.Dir == client.Root || parent != nil && parent.ID == at.Dir && parent.clearedIn.Load() == era {
+		if at.Dir == client.Root || parent != nil && parent.ID.Ino == at.Dir.Ino && parent.clearedIn.Load() == era {
 			break
 		}
-		if _, at, err = r.client.StatDir(r.ctx, at.Dir, client.Latest); err != nil && !isGone(err) {
+		if _, at, err = r.client.StatPlace(r.ctx, at.Dir, client.Latest); err != nil && !isGone(err) {
 			return err
 		}
 	}
@@ -43,7 +43,7 @@ func (r *request) refuseListingIfSetAside() error {
 	if !r.node.canMove() || r.node.clearedIn.Load() == era {
 		return nil
 	}
-	_, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest)
+	_, at, err := r.client.StatPlace(r.ctx, r.node.ID, client.Latest)
 	if err != nil {
 		return err
 	}

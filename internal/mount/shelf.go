@@ -116,12 +116,3 @@ func (r restorer) restoreListings() {
 		r.dirs.restore(handle, l)
 	}
 }
-
-func (s *State) hasShelves() bool {
-	for _, l := range s.Dirs {
-		if l.Shelf != 0 {
-			return true
-		}
-	}
-	return false
-}

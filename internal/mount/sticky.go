@@ -41,7 +41,7 @@ func (r *request) removing(dirs []*node, names []*dentry, remove func(context.Co
 	}
 	if err := remove(client.ObeySticky(r.ctx, 0, found...)); client.Errno(err) != syscall.EPERM {
 		return err
-	} else if is, _ := r.isCapable(1<<unix.CAP_FOWNER, 0, 0); is {
+	} else if r.isCapable(1<<unix.CAP_FOWNER, 0, 0) {
 		return remove(r.ctx)
 	}
 	return errWalkAgain

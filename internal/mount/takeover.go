@@ -2,8 +2,9 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/handover"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
 // Takeover is a mount that an earlier program has handed over (remount.go).
@@ -25,10 +27,26 @@ type Takeover struct {
 
 // Rehearse does all of taking over that can fail, and touches neither the kernel's connection nor the session.
 func Rehearse(ctx context.Context, config Config) error {
+	if err := errors.Join(config.Check(), config.Takeover.State.checkSupported()); err != nil {
+		return err
+	}
 	if err := newLobby(ctx, config.Dir, config).restore(config); err != nil {
 		return err
 	}
 	return config.Takeover.Client.Check(ctx)
+}
+
+// checkSupported refuses a state that holds what only an earlier release can serve.
+func (s *State) checkSupported() error {
+	switch {
+	case !s.LendsPages:
+		return errors.New("the mount runs a release of format level 2: remount it with one of level 3 first")
+	case slices.ContainsFunc(s.Originals, func(o mapped.OriginalState) bool { return o.Bytes != "" || o.IsZero }):
+		return errors.New("a file has been mapped and open for writing since the mount ran format level 2: wait until its program has closed it")
+	case slices.ContainsFunc(s.Nodes, func(n nodeState) bool { return n.FoundOutside || len(n.Finders) > 0 }):
+		return errors.New("programs outside the mount's pid namespace use it, and would be refused: mount it anew in the host's")
+	}
+	return nil
 }
 
 // takeOver takes the place of mounting.
@@ -48,6 +66,7 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 	}
 	listed := from.Client.Resume()
 	l.kernel.StartGuard()
+	l.client.ExpectTasks(l.top) // That may be in a snapshot.
 	if state.Self.Pinned != 0 {
 		l.self.pinned.set(state.Self.Pinned)
 	}
@@ -84,12 +103,15 @@ type restorer struct {
 
 func (l *lobby) restore(config Config) (err error) {
 	state, restored := config.Takeover.State, config.Takeover.Client
+	if err := state.addTags(l.ctx, restored.Tag); err != nil {
+		return err
+	}
 	if l.kernel, err = device.Restore(state.Device, l.dir, l, options(config), config.Log); err != nil {
 		return err
 	}
-	l.admit(Connection{Client: restored.Client, Top: client.Root})
 	var nodes []*node
 	l.table, nodes = inodes.Restore(state.Table, l.newNode)
+	l.admit(Connection{Client: restored.Client, Top: client.Root})
 	l.top, l.remounts.token = l.table.Node(fuse.FUSE_ROOT_ID).ID, state.Token
 	l.self.kernel, l.self.dir, l.self.name = l.kernel, l.table.Node(state.Self.Dir), state.Self.Name
 	r := restorer{l.fileSystem, state, restored, numbered[task](len(state.Tasks)), numbered[view](len(state.Views))}
@@ -115,6 +137,7 @@ func (h *handles[T]) restore(number uint64, value *T) {
 func (r restorer) restoreNode(n *node, saved *nodeState) {
 	n.claim, n.view = saved.Claim, r.viewByNumber[saved.View]
 	n.task.Store(r.taskByNumber[saved.Task])
+	n.loan.isOut, n.loan.isInherited = n.canMove(), true
 	n.preloading.Do(func() {}) // The file may be open.
 	if n.permissions.tell(permissionsOf(r.table.LastAttr(n))); saved.Pages != nil && r.table.IsOpen(n) {
 		n.permissions.doubt() // Writes may have crossed all of the earlier program's answers.
@@ -125,10 +148,6 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	if n.acl.lastAsked.Store(saved.ACLAsked); saved.ACL != nil {
 		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed, masks: 0o070, owners: []uint32{0, 1}})
 	}
-	n.finders.outside.Store(saved.FoundOutside)
-	for _, number := range saved.Finders {
-		n.finders.tasks = append(n.finders.tasks, r.taskByNumber[number])
-	}
 	if saved.Pages == nil {
 		return
 	}
@@ -138,13 +157,11 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	for handle := range saved.Pages.Handles {
 		r.restoreHandle(n, handle)
 	}
-	if !r.state.LendsPages && n.mapped.MayHaveWrites() {
-		r.restored.HasPages(n.ID)
-	}
 }
 
 func (all *runs) restore(saved runsState) {
 	all.cachedWriters, all.size, all.own, all.resized = saved.CachedWriters, saved.Size, ownWrites{saved.OwnEnd, saved.OwnBasis}, saved.Resized
+	all.formerEnds = saved.FormerEnds
 	if saved.IsGrowing {
 		all.growth = &growth{from: saved.GrowthFrom, told: true, over: make(chan struct{})}
 	}
@@ -156,7 +173,7 @@ func (r restorer) restoreHandle(n *node, handle uint64) {
 	n.pages.Mirror.Follow(file)
 	a := &audience{
 		opener: new(r.restored.Origin(saved.Opener)),
-		author: saved.Author, thread: saved.Thread, closed: saved.Closed, hiddenAuthor: saved.HiddenAuthor,
+		author: saved.Author, thread: saved.Thread, closed: saved.Closed,
 	}
 	if saved.PieceEnd != 0 {
 		a.latest = &piece{saved.PieceEnd, saved.PieceIsFull}
@@ -179,14 +196,10 @@ func (r restorer) restoreCalls(saved callsState) {
 	for _, thread := range saved.Reopens {
 		r.reopens.add(thread)
 	}
-	for _, file := range saved.Renewals {
-		r.renewals.add(file)
-	}
 	for _, call := range saved.Relinks {
 		r.relinks.add(linkCall{call.Thread, call.Name})
 	}
 	r.secondWalks.mustWait = saved.SecondWalks
-	r.secondTruncations.mustWait = maps.Clone(saved.SecondWalks)
 	for thread, s := range saved.Strays {
 		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, time.Now()}
 	}

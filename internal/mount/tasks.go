@@ -13,6 +13,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -49,19 +50,34 @@ type task struct {
 	losses uint64 // The client's count when the task began.
 
 	origin client.Origin  // It has the task, and those that it runs in.
-	leader *caller.Handle // Its 'realmfs pin', or nil if that is hidden.
+	leader *caller.Handle // Its 'realmfs pin', or nil if that has ended.
+
+	isLaunched bool // It has been begun in a launch (launches.go). That never changes.
 
 	live         []uint64 // The directories in which it writes, and the files that it has inherited for writing.
 	displaced    string   // A live directory that it has used after the path had ceased to lead there (view_places.go).
 	changedBelow sync.Map // Has the client.Node of each live directory below which it has made changes.
-	rolledBack   bool     // A rollback has cost it writes.
+	inner        innerDirs
+	rolledBack   bool // A rollback has cost it writes.
 
-	copies   aclCopies
+	label     string // For people. It never changes.
+	since     uint64 // See client.Client.NoteTask.
+	overtaken bool   // A rollback has covered one of its live directories.
+
+	top    mountTop // Set if it is strict, before it has a view.
+	missed string   // The first existing path that a strict task was refused.
+	closed string   // The name of the first file or directory whose permissions have kept it out (closed_inputs.go).
+
+	stepSources   control.StepSources // It never changes.
+	takenOut      []uint64            // The inodes that it has renamed or linked from stepSources.Dirs to elsewhere.
+	foreignSource string              // The name of a file that it has read in breach of those.
+	withheld      string              // That of the first old frame which it could not open.
+
 	sources  map[string]offer
 	releases []func() // Of its pins.
 	entries  int
 	refused  []string
-	bereft   bool    // It has been refused something because one of its snapshots is gone.
+	bereft   bool    // It has been refused something because one of its snapshots is gone, or has lost data.
 	shown    []place // Where the kernel has been given its views.
 }
 
@@ -80,7 +96,7 @@ type offer struct {
 }
 
 func newTasks() *tasks {
-	return &tasks{gatePrefix: ".realmfs-tasks-" + rand.Text()[:8] + "-", secret: rand.Text(), byHandle: map[uint64]*task{}, unwatched: map[uint64]*node{}}
+	return &tasks{gatePrefix: control.GatePrefix + rand.Text()[:8] + "-", secret: rand.Text(), byHandle: map[uint64]*task{}, unwatched: map[uint64]*node{}}
 }
 
 func (all *tasks) gateName(uid uint32) string { return fmt.Sprint(all.gatePrefix, uid) }
@@ -111,6 +127,14 @@ func (all *tasks) with(uid uint32, token uint64, do func(*task) error) error {
 		}
 	}
 	return syscall.ESRCH
+}
+
+func (all *tasks) find(uid uint32, token uint64) (found *task, err error) {
+	err = all.with(uid, token, func(t *task) error {
+		found = t
+		return nil
+	})
+	return found, err
 }
 
 // add fails if the handle has a task already, or the user too many.
@@ -161,20 +185,6 @@ func (all *tasks) source(uid uint32, dir *node, at place) (source, bool) {
 	return source{}, false
 }
 
-// viewNames returns the names of those sources that only these tasks bind.
-func (all *tasks) viewNames(some []*task) (names []string) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, t := range some {
-		for name, s := range t.sources {
-			if s.view != nil {
-				names = append(names, name)
-			}
-		}
-	}
-	return names
-}
-
 // hasMostPinsLocked reports whether a user's tasks read so many snapshots besides this one that they must leave the rest to other users.
 func (all *tasks) hasMostPinsLocked(uid uint32, snapshot uint64) bool {
 	others := map[uint64]bool{}
@@ -193,13 +203,22 @@ func (all *tasks) noteGone(snapshot uint64) (pinned bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, t := range all.byHandle {
-		for _, s := range t.sources {
-			if s.view == nil && s.attr.Node.Snapshot == snapshot {
-				t.bereft, pinned = true, true
-			}
+		if t.hasPinned(snapshot) {
+			t.bereft, pinned = true, true
+			t.spoil()
 		}
 	}
 	return pinned
+}
+
+// hasPinned needs the lock of the tasks.
+func (t *task) hasPinned(snapshot uint64) bool {
+	for _, s := range t.sources {
+		if s.view == nil && s.attr.Node.Snapshot == snapshot {
+			return true
+		}
+	}
+	return false
 }
 
 func (all *tasks) noteRefused(t *task, path string) {

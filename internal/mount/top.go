@@ -58,7 +58,7 @@ func guardsOfTop(ctx context.Context, c *client.Client, dir client.Node, snapsho
 	guards, err := c.Guards(ctx, dir, snapshot)
 	for at, depth := (client.Place{Dir: dir}), 0; err == nil && at.Dir.Ino != 0 && depth <= realm.MaxDepth; depth++ {
 		var attr client.Attr
-		if attr, at, err = c.StatDir(ctx, at.Dir, client.Latest); depth > 0 {
+		if attr, at, err = c.StatPlace(ctx, at.Dir, client.Latest); depth > 0 {
 			guards = append(guards, attr)
 		}
 	}

@@ -61,7 +61,7 @@ func (s *secondWalks) takeWait(thread uint32) bool {
 // stale returns ESTALE, for a request that may belong to a call by path.
 func (r *request) stale() fuse.Status {
 	r.secondWalks.note(r.caller.Pid, r.waitsUnlocked)
-	r.noteIfTruncating()
+	r.endWalk()
 	return fuse.Status(syscall.ESTALE)
 }
 
@@ -78,7 +78,7 @@ func changesNames(op uint32) bool {
 
 // startsAgain reports whether the caller will walk its path a second time after ESTALE. A bind does not, nor does a call by descriptor.
 func (r *request) startsAgain(op uint32) bool {
-	return changesNames(op) && op != opMknod && r.caller.Pid != 0 || r.systemCall().ChangesByPath()
+	return changesNames(op) && op != opMknod || r.systemCall().ChangesByPath()
 }
 
 // awaitMappedWritesOrLeave is awaitMappedWrites for a change. It reports true if the answer must be ESTALE instead.

@@ -40,19 +40,8 @@ func (r *request) passesGuards(attr client.Attr) bool {
 	}
 	if groups, known := caller.Groups(r.caller.Pid); known {
 		return passes(acl.File.AllowsKnown, groups)
-	} else if passes(acl.File.Allows, nil) {
-		return true
 	}
-	admitted := &r.node.view.admitted
-	if _, has := admitted.Load(r.caller.Owner); has || caller.IsVisible(r.caller.Pid) {
-		return has
-	}
-	// This is too slow for each walk. The task's other processes with the same two ids could trace this one anyway.
-	may, _ := r.ask(patiently, func(t caller.Thread) bool { return passes(acl.File.AllowsKnown, t.Groups()) })
-	if may {
-		admitted.Store(r.caller.Owner, true)
-	}
-	return may
+	return passes(acl.File.Allows, nil)
 }
 
 // guardsPassedByRoot returns the permissions that would keep some user out of the directory in a named snapshot.

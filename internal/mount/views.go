@@ -6,7 +6,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,8 +40,8 @@ type view struct {
 	target   []byte      // Of a link.
 	children map[string]*view
 	guards   []acl.File // See view_guards.go.
-	admitted sync.Map   // Has the fuse.Owner of each hidden caller who has passed those by other groups.
 	way      []wayStep  // Of a live view's top. See view_places.go.
+	rollback uint64     // The number of the last one that a use of a live view has met. See rolled_back_tasks.go.
 	isBacked bool       // The view's top has a backing. It never changes.
 }
 
@@ -120,7 +119,7 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 		status = r.checkPlace()
 		return status, !status.Ok()
 	case entry.view == nil:
-		r.tasks.noteRefused(dir.task, path.Join(dir.path, at.Name))
+		r.refuse(dir.task, path.Join(dir.path, at.Name))
 		return fuse.EACCES, true
 	case isOnTheWay && hasBacking:
 		if attr, err := r.client.Lookup(r.ctx, at.ByID()); err == nil && attr.IsDir() {
@@ -175,15 +174,15 @@ func (all *tasks) kindOf(dir *node, e client.Entry) uint32 {
 
 // refusesListing is true of a made-up directory, since a listing of only some of the real one's names would hide the others
 // in silence. The exception is on the way to a mount point, and is absent from the backing above, so it has no others.
-func (all *tasks) refusesListing(n *node) bool {
+func (r *request) refusesListing(n *node) bool {
 	if n.ID != madeUp {
 		return false
 	}
-	all.mu.Lock()
+	r.tasks.mu.Lock()
 	isWhole := n.view.isBacked && len(n.view.children) > 0
-	all.mu.Unlock()
+	r.tasks.mu.Unlock()
 	if !isWhole && n.view.task != nil {
-		all.noteRefused(n.view.task, n.view.path)
+		r.refuse(n.view.task, n.view.path)
 	}
 	return !isWhole
 }
@@ -193,15 +192,15 @@ func (r *request) list(after string, attrs bool) (client.Page, error) {
 	if r.node.ID == madeUp {
 		return client.Page{Dir: client.Attr{Node: madeUp}, Parent: madeUp}, nil
 	}
-	return r.client.List(r.ctx, r.node.ID, after, 0, attrs)
+	return r.client.ListNames(r.ctx, r.node.ID, after, 0, attrs)
 }
 
-// viewsAbove returns the directories of views that the kernel has a directory under, by their backings.
-func (f *fileSystem) viewsAbove(dir *node) map[client.Node]*node {
-	views := map[client.Node]*node{}
+// viewsAbove returns the directories of views that the kernel has a directory under, by their backings' numbers.
+func (f *fileSystem) viewsAbove(dir *node) map[uint64]*node {
+	views := map[uint64]*node{}
 	for depth := 0; dir != nil && depth <= realm.MaxDepth; dir, depth = f.table.Parent(dir), depth+1 {
 		if dir.view != nil {
-			views[dir.ID] = dir
+			views[dir.ID.Ino] = dir
 		}
 	}
 	return views

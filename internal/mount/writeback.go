@@ -43,12 +43,16 @@ func (r *request) disown(s spans.Span) {
 func (r *request) writeBack(file *client.File, offset uint64, data []byte) error {
 	r.kernel.Relieve() // The kernel finishes its write-back inside our answer.
 	r.ctx = r.fileSystem.ctx
+	all := spans.At(offset, data)
+	rest := spans.Of(all.End, all.WholePages().End)
+	if !rest.IsEmpty() {
+		r.node.lastPage.noteCleared(rest)
+	}
 	if err := r.node.mapped.WriteBack(r.ctx, writeBackFile{file, r.fileSystem, r.node}, offset, data, r.disown); err != nil {
 		return err
 	}
 	// The kernel stops at its own size, and clears the rest of that page. Another client's bytes may belong there.
-	all := spans.At(offset, data)
-	if rest := spans.Of(all.End, all.WholePages().End); !rest.IsEmpty() {
+	if !rest.IsEmpty() {
 		if attr, err := file.Stat(r.ctx, client.Recent); err != nil || attr.Size > rest.Start && !r.node.pages.Mirror.Holds(attr) {
 			r.disown(rest)
 		}

@@ -23,11 +23,14 @@ func isForeign(name string) bool { return strings.HasPrefix(name, "system.") && 
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if isForeign(name) && name != realm.OwnerXattr {
 		return 0, fuse.ENOTSUP
-	} else if name == capabilityXattr || name == acl.AccessName && f.hasNoACL(in) {
+	} else if name == capabilityXattr {
 		return 0, fuse.ENODATA
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if name == acl.AccessName {
+		r.node.acl.noteAsked(in.Unique)
+	}
 	value, err := r.getXattr(name)
 	if err != nil {
 		return 0, r.status(err)
@@ -43,7 +46,9 @@ func (r *request) getXattr(name string) ([]byte, error) {
 	} else if name == realm.OwnerXattr {
 		return r.describeOwner()
 	}
-	return withinMaxAge(r, func(fresh client.Freshness) ([]byte, error) { return r.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
+	return withinMaxAge(r, func(fresh client.Freshness) ([]byte, error) {
+		return r.client.GetXattr(r.xattrContext(), r.node.ID, name, fresh)
+	})
 }
 
 func (r *request) describeOwner() ([]byte, error) {
@@ -57,7 +62,7 @@ func (r *request) describeOwner() ([]byte, error) {
 
 // xattrNames includes the ACLs. It leaves out the attributes that a user of the library has given names under which no program could read them.
 func (r *request) xattrNames(fresh client.Freshness) ([]string, error) {
-	names, err := r.client.ListXattrs(r.ctx, r.node.ID, fresh)
+	names, err := r.client.ListXattrs(r.xattrContext(), r.node.ID, fresh)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +89,6 @@ func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, des
 	if err != nil {
 		return 0, r.status(err)
 	}
-	r.noteACLSource(false)
 	var list []byte
 	for _, name := range names {
 		if in.Uid == 0 || !strings.HasPrefix(name, "trusted.") {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/pin/listener"
 	"github.com/realmfs/realmfs/internal/pin/namespace"
 	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -35,41 +36,55 @@ const (
 
 // item is something that the command finds at a path.
 type item struct {
-	kind   kind
-	path   string
-	detail string   // A snapshot's name, or a link's target.
-	dir    *os.File // Of one that is pinned or live.
-	inner  []*item  // Those for which this is the nearest item above.
-	merged []*item  // Like inner, for the live ones in a live one. They need no binds.
+	kind       kind
+	path       string
+	detail     string   // A snapshot's name, or a link's target.
+	sequence   uint64   // See Tree.
+	dir        *os.File // Of one that is pinned or live.
+	pinned     string   // The source of one that is pinned,
+	pinFailure error    // or why it has none.
+	inner      []*item  // Those for which this is the nearest item above.
+	merged     []*item  // Like inner, for the live ones in a live one. They need no binds.
 }
 
 // mount is a realmfs mount in which some directory is named.
 type mount struct {
 	point string
+	flags uintptr // See mountFlags.
 	top   *item
 	task  *control.Task
 }
 
 // layout is what a task is to see, and the binds that show it.
 type layout struct {
-	task    Task
-	opened  []*os.File
-	outputs []output
-	mounts  []*mount // One comes before those below it.
-	binds   []namespace.Bind
-	madeUp  []namespace.Bind // Those of binds whose sources the mounts have made for the task.
+	task     Task
+	opened   []*os.File
+	launches map[device]*os.File // The directories by which this thread has begun one.
+	outputs  []output
+	mounts   []*mount // One comes before those below it.
+	binds    []namespace.Bind
+	madeUp   []namespace.Bind // Those of binds whose sources the mounts have made for the task.
+	duties   listener.Duties
 }
 
-// newLayout returns a layout that must be closed, even after an error.
+// newLayout returns a layout that must be closed, even after an error. The goroutine must keep its thread until then.
 func newLayout(t Task) (*layout, error) {
-	l := &layout{task: t}
+	l := &layout{task: t, launches: map[device]*os.File{}}
+	table, err := visibleMounts()
+	if err != nil {
+		return l, err
+	}
 	var items []*item
+	for _, fixed := range t.Links {
+		items = append(items, &item{kind: link, path: fixed.Path, detail: fixed.Target})
+	}
 	for _, tree := range t.Trees {
-		dir, resolved, links, err := openDirectory(tree.Path)
+		dir, resolved, links, err := l.open(tree.Path)
 		if err != nil {
 			return l, fmt.Errorf("%q: %w", tree.Path, err)
 		}
-		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, dir: dir}
+		l.beginLaunch(dir, table)
+		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, sequence: tree.Sequence, dir: dir}
 		if tree.Live {
 			named.kind = live
 		}
@@ -78,12 +93,15 @@ func newLayout(t Task) (*layout, error) {
 			return l, fmt.Errorf("%q is in a snapshot: name the live directory, as DIR@SNAPSHOT", tree.Path)
 		}
 	}
-	table, err := visibleMounts() // Opening a directory may have had it mounted.
+	table, err = visibleMounts() // Opening a directory may have had it mounted.
 	if err == nil {
 		l.outputs, err = inheritedOutputs(table)
 	}
 	if err == nil {
 		err = l.arrange(items, table)
+	}
+	if err == nil {
+		err = l.pinAll()
 	}
 	for _, m := range l.mounts {
 		if err == nil {
@@ -94,6 +112,7 @@ func newLayout(t Task) (*layout, error) {
 }
 
 func (l *layout) close() {
+	_ = l.endLaunch() // The closes end it too, a moment later.
 	for _, dir := range l.opened {
 		_ = dir.Close()
 	}
@@ -127,7 +146,11 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 		if first < 0 {
 			continue
 		}
-		task, err := control.BeginTask(own[first].dir, append(inodeNumbers(own, live), l.claimOutputs(info)...))
+		options := control.TaskOptions{Take: l.task.Take, Sources: l.task.Sources, Label: l.task.Label, AnnouncesLater: l.launches[deviceOf(info)] != nil}
+		if l.task.Strict {
+			options.MountPoint, options.BelowTop = []byte(info.Mountpoint), []byte(own[first].path[len(info.Mountpoint):])
+		}
+		task, err := control.BeginTask(own[first].dir, append(inodeNumbers(own, live), l.claimOutputs(info)...), options)
 		if err != nil {
 			return fmt.Errorf("%q: %w", info.Mountpoint, err)
 		}
@@ -135,7 +158,7 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 		if err != nil {
 			return err
 		}
-		l.mounts = append(l.mounts, &mount{info.Mountpoint, top, task})
+		l.mounts = append(l.mounts, &mount{info.Mountpoint, mountFlags(info), top, task})
 	}
 	return nil
 }
@@ -185,10 +208,20 @@ func (l *layout) show(m *mount, it *item) error {
 		l.binds = append(l.binds, bind)
 		return nil
 	}
+	if it.kind != live { // The mount refuses changes anyway, but access(2) does not ask it.
+		bind.Flags = m.flags | unix.MS_RDONLY
+	}
 	bind.Source = m.task.Path(m.point, source)
 	l.binds, l.madeUp = append(l.binds, bind), append(l.madeUp, bind)
 	if len(it.inner) == 0 && strings.HasSuffix(source, control.Coverable) { // So it shares the locks of directories with other programs.
-		l.binds = append(l.binds, namespace.Bind{Source: it.path, Target: it.path, Recursive: true})
+		var stat unix.Statx_t
+		stat, err = statKnown(int(it.dir.Fd()))
+		l.binds = append(l.binds, namespace.Bind{Source: it.path, Target: it.path, Recursive: true, Inode: stat.Ino})
+	} else if it.kind == live {
+		l.duties, err = listener.Locks, checkLeadsTo(it.path, it.dir) // Since it has made the view, the mount checks that.
+	}
+	if err != nil {
+		return fmt.Errorf("%q: %w", it.path, err)
 	}
 	for _, inner := range it.inner {
 		isNamed := slices.ContainsFunc(l.mounts, func(other *mount) bool { return other.point == inner.path })
@@ -210,7 +243,7 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 	case otherMount:
 		return "", nil
 	case pinned:
-		if backing.Pinned, err = l.pin(m, it); errors.Is(err, syscall.EDQUOT) {
+		if backing.Pinned, err = it.pinned, it.pinFailure; errors.Is(err, syscall.EDQUOT) {
 			return "", errTooMany
 		} else if err != nil {
 			return "", err
@@ -221,9 +254,6 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 		}
 	}
 	source, err = m.task.NewView(it.dir, m.point, it.path, backing)
-	if err == nil && it.kind == live { // From here on the mount checks that.
-		err = checkLeadsTo(it.path, it.dir)
-	}
 	for _, inner := range it.merged {
 		if err == nil {
 			_, err = m.task.NewView(inner.dir, m.point, inner.path, control.Backing{Live: true, Pinned: source})
@@ -253,7 +283,9 @@ func (it *item) snapshotSuits(top string, inner *item) bool {
 }
 
 func (l *layout) pin(m *mount, it *item) (source string, _ error) {
-	if it.detail == "" {
+	if it.detail == "" && it.sequence != 0 {
+		return useInput(m, it)
+	} else if it.detail == "" {
 		return m.task.Pin(it.dir, 0, inodeNumbers(it.inner, pinned, live)...)
 	}
 	snapshot, err := l.task.FindSnapshot(control.Subject{Dir: it.path}, it.detail)
@@ -261,15 +293,29 @@ func (l *layout) pin(m *mount, it *item) (source string, _ error) {
 		return "", fmt.Errorf("it is in no snapshot called %q; 'realmfs snapshot list' shows those that it is in", it.detail)
 	} else if err != nil {
 		return "", err
+	} else if it.sequence != 0 && it.sequence != snapshot.Sequence {
+		return "", fmt.Errorf("the snapshot %q is not the one that had this name when the take began", it.detail)
 	}
 	return m.task.Pin(it.dir, snapshot.Sequence)
+}
+
+func useInput(m *mount, it *item) (string, error) {
+	source, err := m.task.UseInput(it.dir, it.sequence)
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		return "", errors.New("its state for this take is no longer kept: begin a fix that names its inputs")
+	case errors.Is(err, syscall.EXDEV):
+		return "", errors.New("a directory above it has been moved or replaced since the take began")
+	}
+	return source, err
 }
 
 // inodeNumbers returns those of the named directories of some kinds. It asks no server.
 func inodeNumbers(items []*item, kinds ...kind) (inos []uint64) {
 	for _, it := range items {
-		var stat unix.Statx_t
-		if slices.Contains(kinds, it.kind) && unix.Statx(int(it.dir.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
+		if !slices.Contains(kinds, it.kind) {
+			continue
+		} else if stat, err := statKnown(int(it.dir.Fd())); err == nil {
 			inos = append(inos, stat.Ino)
 		}
 	}

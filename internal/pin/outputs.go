@@ -13,10 +13,10 @@ import (
 
 // output is a file of a realmfs mount that the command inherits, open for writing. A mount may not know its writes to be the task's.
 type output struct {
-	fd           int
-	major, minor int
-	ino          uint64
-	isClaimed    bool // A mount's verdict covers it.
+	fd        int
+	device    device
+	ino       uint64
+	isClaimed bool // A mount's verdict covers it.
 }
 
 // inheritedOutputs asks no server.
@@ -25,12 +25,14 @@ func inheritedOutputs(table []*mountinfo.Info) (outputs []output, _ error) {
 	for _, entry := range entries {
 		fd, _ := strconv.Atoi(entry.Name()) // The kernel has written it.
 		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
-		var stat unix.Statx_t
-		if err != nil || flags&unix.O_ACCMODE == unix.O_RDONLY ||
-			unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO, &stat) != nil {
+		if err != nil || flags&unix.O_ACCMODE == unix.O_RDONLY {
 			continue
 		}
-		o := output{fd: fd, major: int(stat.Dev_major), minor: int(stat.Dev_minor), ino: stat.Ino}
+		stat, err := statKnown(fd)
+		if err != nil {
+			continue
+		}
+		o := output{fd: fd, device: device{int(stat.Dev_major), int(stat.Dev_minor)}, ino: stat.Ino}
 		if stat.Mode&unix.S_IFMT == unix.S_IFREG && slices.ContainsFunc(table, o.isIn) {
 			outputs = append(outputs, o)
 		}
@@ -39,7 +41,7 @@ func inheritedOutputs(table []*mountinfo.Info) (outputs []output, _ error) {
 }
 
 func (o output) isIn(m *mountinfo.Info) bool {
-	return m.FSType == fileSystemType && m.Major == o.major && m.Minor == o.minor
+	return m.FSType == fileSystemType && deviceOf(m) == o.device
 }
 
 // claimOutputs returns the inode numbers of those in a mount at which a task is about to begin.

@@ -12,6 +12,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/internal/pin/namespace"
 	"github.com/realmfs/realmfs/internal/process/workdir"
 )
 
@@ -54,9 +55,18 @@ func visibleMounts() ([]*mountinfo.Info, error) {
 	}), nil
 }
 
+// mountFlags returns the flags that a remount of a bind must repeat, or else loses. Those for access times stay by themselves.
+func mountFlags(m *mountinfo.Info) (flags uintptr) {
+	named := map[string]uintptr{"nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC, "nosymfollow": unix.MS_NOSYMFOLLOW}
+	for option := range strings.SplitSeq(m.Options, ",") {
+		flags |= named[option]
+	}
+	return flags
+}
+
 // openDirectory also returns the directory's path without symbolic links, and the links that the given path has passed.
 // Those agree with each other even if a link is switched, or a directory renamed, meanwhile.
-func openDirectory(given string) (dir *os.File, resolved string, links []*item, err error) {
+func openDirectory(given string, followsLinks bool) (dir *os.File, resolved string, links []*item, err error) {
 	if !path.IsAbs(given) {
 		working, err := workdir.Path()
 		if err != nil {
@@ -66,7 +76,7 @@ func openDirectory(given string) (dir *os.File, resolved string, links []*item, 
 	}
 	how := &unix.OpenHow{Flags: unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
 	fd, err := unix.Openat2(unix.AT_FDCWD, given, how)
-	if errors.Is(err, unix.ELOOP) { // Each step of this walk may cost a round trip, so it is not the first try.
+	if errors.Is(err, unix.ELOOP) && followsLinks { // Each step of this walk may cost a round trip, so it is not the first try.
 		if given, links, err = followLinks(given); err == nil {
 			fd, err = unix.Openat2(unix.AT_FDCWD, given, how)
 		}
@@ -75,6 +85,15 @@ func openDirectory(given string) (dir *os.File, resolved string, links []*item, 
 		return nil, "", nil, err
 	}
 	return os.NewFile(uintptr(fd), given), path.Clean(given), links, nil
+}
+
+// Resolve opens a directory as a task would. It also returns its path without symbolic links, and the links on the way.
+func Resolve(given string) (dir *os.File, resolved string, links []Link, err error) {
+	dir, resolved, items, err := openDirectory(given, true)
+	for _, it := range items {
+		links = append(links, Link{it.path, it.detail})
+	}
+	return dir, resolved, links, err
 }
 
 func followLinks(absolute string) (resolved string, links []*item, _ error) {
@@ -107,5 +126,5 @@ func checkLeadsTo(path string, file *os.File) error {
 	if err := errors.Join(err, openedErr); err != nil || os.SameFile(found, opened) {
 		return err
 	}
-	return errors.New("another directory has taken its place meanwhile")
+	return namespace.ErrReplaced
 }

@@ -2,6 +2,7 @@ package pin
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/realmfs/realmfs/internal/pin/listener"
 )
 
 // leftoverNotice is how long processes may outlive the command before the user is told what the wait is for.
@@ -25,8 +28,13 @@ var passedOn = slices.DeleteFunc([]os.Signal{
 // Those become this process's children. One goroutine both reaps and signals, so no signal goes to a reused id.
 type supervisor struct {
 	tell           func(format string, args ...any)
+	leaveAfter     time.Duration // See Task.
+	onLeave        func()
 	signals, exits chan os.Signal
 	catching       sync.WaitGroup
+
+	listener *listener.Process // It may be nil. It is a child too, which ends by itself after all the others.
+	failure  error
 
 	command int // 0 once it has ended.
 	status  syscall.WaitStatus
@@ -59,12 +67,15 @@ func endsTask(received os.Signal) bool {
 }
 
 func (s *supervisor) await(command int) syscall.WaitStatus {
-	var notice <-chan time.Time
+	var notice, leave <-chan time.Time
 	for s.command = command; s.reap(); {
 		if s.command == 0 {
 			s.endLeftovers()
 			if notice == nil {
 				notice = time.After(leftoverNotice)
+			}
+			if leave == nil && s.leaveAfter > 0 {
+				leave = time.After(s.leaveAfter)
 			}
 		}
 		select {
@@ -72,7 +83,13 @@ func (s *supervisor) await(command int) syscall.WaitStatus {
 		case received := <-s.signals:
 			s.passOn(received.(syscall.Signal))
 		case <-notice:
-			s.tell("the command has ended; waiting for the processes that it left behind: %v", children())
+			s.tell("the command has ended; waiting for the processes that it left behind: %v", s.leftovers())
+		case <-leave:
+			s.tell("the command has ended; the processes that it left behind go on, and their later writes do not count: %v", s.leftovers())
+			if s.onLeave != nil {
+				s.onLeave()
+			}
+			return s.status
 		}
 	}
 	return s.status
@@ -89,9 +106,14 @@ func (s *supervisor) reap() bool {
 			return true
 		case pid == s.command:
 			s.command, s.status = 0, status
+		case s.isListener(pid) && status != 0:
+			s.failure = fmt.Errorf("the task's listener has ended early (wait status %#x), so the command was stopped", int(status))
+			s.passOn(syscall.SIGKILL)
 		}
 	}
 }
+
+func (s *supervisor) isListener(pid int) bool { return s.listener != nil && pid == s.listener.ID }
 
 // passOn ignores errors: a process may have changed its user.
 func (s *supervisor) passOn(received syscall.Signal) {
@@ -104,7 +126,7 @@ func (s *supervisor) passOn(received syscall.Signal) {
 	case s.command != 0:
 		_ = syscall.Kill(s.command, received)
 	case !ends:
-		for _, pid := range children() {
+		for _, pid := range s.leftovers() {
 			_ = syscall.Kill(pid, received)
 		}
 	}
@@ -131,17 +153,17 @@ func (s *supervisor) endLeftovers() {
 	if s.ending == 0 {
 		return
 	}
-	for _, pid := range children() {
+	for _, pid := range s.leftovers() {
 		if !s.told[pid] {
 			s.told[pid], _ = true, syscall.Kill(pid, s.ending)
 		}
 	}
 }
 
-func children() (pids []int) {
+func (s *supervisor) leftovers() (pids []int) {
 	all, _ := procfs.AllProcs()
 	for _, process := range all {
-		if stat, err := process.Stat(); err == nil && stat.PPID == os.Getpid() {
+		if stat, err := process.Stat(); err == nil && stat.PPID == os.Getpid() && !s.isListener(process.PID) {
 			pids = append(pids, process.PID)
 		}
 	}

@@ -31,10 +31,12 @@ const (
 
 // Policy is what a plan depends on besides the stores.
 type Policy struct {
-	OutAfter   time.Duration // The silence after which a store is out.
-	Now        time.Time     // A maintenance ends by this clock.
-	Backups    bool          // Only for Arrange: there are backups, which keep stripes after their data has moved.
-	Unaccepted bool          // Only for Arrange: the stores free nothing until a recovery is accepted.
+	OutAfter time.Duration // The silence after which a store is out.
+	Now      time.Time     // A maintenance ends by this clock.
+	// Keeping means that a recovery is pending. The stores then hold on to all stripes, and may report sets that the map has forgotten.
+	Keeping    bool
+	Backups    bool // Only for Arrange: there are backups, which keep stripes after their data has moved.
+	Unaccepted bool // Only for Arrange: the stores free nothing until a recovery is accepted.
 }
 
 // CheckOutAfter refuses a value that Policy.OutAfter must not have.

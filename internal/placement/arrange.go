@@ -103,6 +103,9 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest,
 			return nil, fmt.Errorf("store %d has not been drained", id)
 		case duties[id] > 0:
 			return nil, fmt.Errorf("store %d has not been drained: %d replica groups may need its copies", id, duties[id])
+		case !store.Down && slices.ContainsFunc(health[id].Status.GetGroups(), (*pb.GroupStatus).GetUnshared):
+			return nil, fmt.Errorf("store %d may have the only copies of data that a backup needs, in groups that the recovery has forgotten: "+
+				"if that lasts, first accept the recovery and make a new backup", id)
 		case !store.Down && wanting != nil && health[id].Status.GetUnsettledPieces() > 0:
 			return nil, fmt.Errorf("store %d has coded pieces that may be the only copies of data that group %d lacks: wait until it has handed them over", id, wanting.Id)
 		case store.Down && wanting != nil:

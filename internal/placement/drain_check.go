@@ -34,7 +34,7 @@ func checkDrain(m *Map, health map[uint32]Health, request *pb.ArrangeStoresReque
 	if m.Up(&pb.Group{Members: request.Stores}) == 0 {
 		return nil
 	}
-	return p.rehearseDrain(policy.Backups || request.GivenUp)
+	return p.rehearseDrain(policy.Backups || policy.Keeping || request.GivenUp)
 }
 
 // checkLastCopies refuses to write off stores that are down, while some data cannot be read without them.

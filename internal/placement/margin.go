@@ -99,7 +99,7 @@ func (m *Map) CodeWidth() Width {
 	return Width{1, Replicas - 1}
 }
 
-// Idle returns the ids of the sets that hold nothing, and get nothing because they have another width.
+// Idle returns the ids of the sets that hold nothing but trash, and get nothing because they have another width.
 // It takes each store's last report, or nil. What is unknown counts as holding data.
 func (m *Map) Idle(report func(store uint32) *pb.StoreStatus) map[uint32]bool {
 	idle, width := map[uint32]bool{}, m.CodeWidth()
@@ -111,7 +111,10 @@ func (m *Map) Idle(report func(store uint32) *pb.StoreStatus) map[uint32]bool {
 		for _, column := range set {
 			for _, id := range Holders(column) {
 				with := Health{Status: report(id)}.with(column.Id)
-				holds = holds || with.GetBytes() > 0 || with.GetMissing() > 0
+				if m.Store(id).GetOut() && id != column.Members[0] && !with.GetUnshared() {
+					continue // Its last report is out of date. The member that has replaced it says what the column has or lacks.
+				}
+				holds = holds || with.GetBytes() > 0 && !with.GetOnlyTrash() || with.GetMissing() > 0
 			}
 			if member := (store{Store: m.Store(column.Members[0]), Health: Health{Status: report(column.Members[0])}}); !member.caughtUp(column) {
 				unknown++

@@ -48,6 +48,8 @@ func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
 		p.addGroups(p.groupsWanted())
 	}
 	p.addGroupsWithRoom()
+	lost := p.findForgotten()
+	p.addGroups(int(lost.lastGroup))
 	waiting := p.awaitsStores(policy)
 	if !p.repairing() {
 		p.widen()
@@ -65,7 +67,11 @@ func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
 			change.Groups = append(change.Groups, group.Group)
 		}
 	}
-	if change.Groups = append(change.Groups, p.newColumns(calm)...); len(change.Groups) == 0 {
+	columns := p.formForgottenSets(lost)
+	if len(columns) == 0 {
+		columns = p.newColumns(calm && !policy.Keeping)
+	}
+	if change.Groups = append(change.Groups, columns...); len(change.Groups) == 0 {
 		return nil
 	}
 	return change
@@ -92,13 +98,17 @@ func Stamp(change *pb.MapChange, position uint64) (reshuffles bool) {
 	return reshuffles
 }
 
-// retireFormer lets a whole group's former members go, except those that widen it.
+// retireFormer lets a whole group's former members go, except those that widen it, or hold what its members may lack.
+// An idle set has nothing to widen, so it does not wait for a store that is out. If that returns with pieces, recallFormer lists it again.
 func (p *planner) retireFormer() {
 	for _, g := range p.all {
 		if len(g.Former) == 0 || !p.whole(g) {
 			continue
 		}
-		needed := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return !p.Widens(g.Group, id) })
+		needed := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool {
+			widens := p.Widens(g.Group, id) && (!g.idle || !p.store(id).Out)
+			return !widens && !p.store(id).hasUnshared(g.Id)
+		})
 		if len(needed) < len(g.Former) {
 			g.edit().Former = needed
 		}
@@ -109,12 +119,13 @@ func (p *planner) retireFormer() {
 // Only listed stores are read, are copied from, and cannot be removed.
 func (p *planner) recallFormer() {
 	for _, g := range p.all {
-		precarious := p.precarious(g)
-		if !precarious && !p.Narrow(g.Group) {
+		precarious, narrow := p.precarious(g), p.Narrow(g.Group)
+		if !precarious && !narrow && !p.unshared[g.Id] {
 			continue
 		}
 		for _, s := range p.stores {
-			if !s.Down && s.with(g.Id).GetBytes() > 0 && !slices.Contains(Holders(g.Group), s.Id) && (precarious || p.Widens(g.Group, s.Id)) {
+			needed := s.hasUnshared(g.Id) || precarious || narrow && p.Widens(g.Group, s.Id)
+			if needed && !s.Down && s.with(g.Id).GetBytes() > 0 && !slices.Contains(Holders(g.Group), s.Id) {
 				g.edit().Former = append(slices.Clone(g.Former), s.Id)
 			}
 		}
@@ -217,12 +228,17 @@ func (p *planner) groupsWanted() int {
 // these are dealt out by count, whatever the stores hold already. It forms no narrow group:
 // that would fill up, and there might never be room to widen it.
 func (p *planner) addGroups(wanted int) {
-	if countDomains(records(p.open)) < p.domainsWanted() {
+	if len(p.open) < Replicas || countDomains(records(p.open)) < p.domainsWanted() {
 		return
 	}
 	for len(p.groups) < wanted {
 		g := &group{Group: &pb.Group{Id: uint32(len(p.groups) + 1)}}
-		for range Replicas {
+		holders := holdersOf(g.Id, p.working)
+		for _, s := range holders[:min(len(holders), Replicas)] {
+			g.Members = append(g.Members, s.Id)
+			p.enter(g, s)
+		}
+		for len(g.Members) < Replicas {
 			best, fewest := -1, 0
 			for i, s := range p.open {
 				neighbours := p.neighbours(s, g.Members)

@@ -79,17 +79,32 @@ func (p *planner) newColumns(calm bool) (columns []*pb.Group) {
 		return nil
 	}
 	for n := range max(columnsPerStore*len(p.working)/width.Columns()-have, 0) {
-		candidates := slices.Clone(p.working)
-		rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-		taken := map[string]int{}
-		for index := range width.Columns() {
-			best := slices.MinFunc(candidates, func(a, b *store) int {
+		columns = append(columns, p.formSet(uint32(len(p.Sets)+n+1), width, counts)...)
+	}
+	return columns
+}
+
+// formSet gives each column a store, and adds those to the stores' counts. A store that holds a column's data keeps it.
+func (p *planner) formSet(id uint32, width Width, counts map[uint32]float64) []*pb.Group {
+	candidates := slices.Clone(p.working)
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	columns, taken := make([]*pb.Group, width.Columns()), map[string]int{}
+	give := func(index int, member *store) {
+		counts[member.Id]++
+		taken[member.Domain]++
+		candidates = slices.DeleteFunc(candidates, func(s *store) bool { return s == member })
+		columns[index] = &pb.Group{Id: columnID(id, index), Members: []uint32{member.Id}, DataColumns: uint32(width.Data)}
+	}
+	for index := range columns {
+		if holders := holdersOf(columnID(id, index), candidates); len(holders) > 0 {
+			give(index, holders[0])
+		}
+	}
+	for index := range columns {
+		if columns[index] == nil {
+			give(index, slices.MinFunc(candidates, func(a, b *store) int {
 				return cmp.Or(taken[a.Domain]-taken[b.Domain], cmp.Compare((counts[a.Id]+0.5)/a.capacity(), (counts[b.Id]+0.5)/b.capacity()))
-			})
-			counts[best.Id]++
-			taken[best.Domain]++
-			candidates = slices.DeleteFunc(candidates, func(s *store) bool { return s == best })
-			columns = append(columns, &pb.Group{Id: columnID(uint32(len(p.Sets)+n+1), index), Members: []uint32{best.Id}, DataColumns: uint32(width.Data)})
+			}))
 		}
 	}
 	return columns

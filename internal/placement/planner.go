@@ -23,6 +23,8 @@ type planner struct {
 	working []*store // Those that are up, and are not to leave.
 	open    []*store // Those of them that are not full.
 
+	unshared map[uint32]bool // The groups that some store has reported so.
+
 	moving      int     // Groups that are being copied to a new member.
 	empty       bool    // No store is known to hold anything, so a move costs nothing.
 	emptyWeight float64 // What a group weighs beyond its bytes.
@@ -57,11 +59,16 @@ func (g *group) edit() *pb.Group {
 }
 
 func newPlanner(m *Map, health map[uint32]Health) *planner {
-	p := &planner{Map: m, empty: true}
+	p := &planner{Map: m, empty: true, unshared: map[uint32]bool{}}
 	var capacity float64
 	for _, record := range m.Stores {
 		s := &store{Store: record, Health: health[record.Id]}
 		p.stores = append(p.stores, s)
+		for _, held := range s.Status.GetGroups() {
+			if held.Unshared {
+				p.unshared[held.Id] = true
+			}
+		}
 		if !s.Down && !s.leaving() {
 			p.working, capacity = append(p.working, s), capacity+s.capacity()
 		}
@@ -183,6 +190,9 @@ func (p *planner) neighbours(s *store, members []uint32) (count int) {
 }
 
 func (s *store) leaving() bool { return s.Draining || s.starts >= maxStarts }
+
+// hasUnshared is false of a store that is down, which says so again when it is back.
+func (s *store) hasUnshared(group uint32) bool { return !s.Down && s.with(group).GetUnshared() }
 
 // current reports whether the store's last report tells of a group as it is now.
 func (s *store) current(group *pb.Group) bool {

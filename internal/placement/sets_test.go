@@ -126,6 +126,50 @@ func TestASetWithNoParityToSpareDoesNotWaitForItsStores(t *testing.T) {
 	}
 }
 
+func TestDeadStoresAreLetGoOnceTheDataHasLeftTheSetsOfAFormerWidth(t *testing.T) {
+	d := newDepot(t, 6, 0, 1)
+	if err := d.enableCoding(); err != nil {
+		t.Fatal(err)
+	}
+	d.settle()
+	wide := slices.Concat(d.Sets...)
+	for _, column := range wide {
+		d.bytes[column.Id] = 1 << 20
+	}
+	last := d.health()
+	d.silent[1], d.silent[2] = true, true
+	duties := func() int {
+		for range 200 {
+			health := d.health()
+			for id := range d.silent { // The leader keeps a dead store's last report.
+				health[id] = Health{Silent: MinOutAfter, Status: last[id].Status}
+			}
+			change := Plan(d.Map, health, d.policy)
+			if change == nil {
+				return d.Duties()[1] + d.Duties()[2]
+			}
+			d.apply(change)
+		}
+		t.Fatal("the plan does not settle")
+		return 0
+	}
+	if duties() == 0 {
+		t.Fatal("the dead stores are let go while the narrow sets still have data")
+	}
+
+	for _, column := range wide { // The stripes that were being made as the stores died have gone to the trash.
+		d.bytes[column.Id] = 110
+	}
+	d.change = func(_ uint32, status *pb.StoreStatus) {
+		for _, group := range status.Groups {
+			group.OnlyTrash = group.Bytes == 110
+		}
+	}
+	if left := duties(); left > 0 {
+		t.Errorf("%d groups still list the dead stores", left)
+	}
+}
+
 func TestSetsReachAMapThatIsBehindAndChangeNoOlderOne(t *testing.T) {
 	d := newArchive(t)
 	older := d.Map

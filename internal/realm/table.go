@@ -61,6 +61,15 @@ func (t *Table) Remove(sequence Position, dir Ino) {
 	}
 }
 
+// Clone returns a copy that shares nothing with the table.
+func (t *Table) Clone() Table {
+	clone := Table{slices.Clone(t.all), make(map[Ino][]Position, len(t.byDir))}
+	for dir, sequences := range t.byDir {
+		clone.byDir[dir] = slices.Clone(sequences)
+	}
+	return clone
+}
+
 // Any reports whether some live snapshot, of any directory, falls in the span.
 func (t *Table) Any(span Span) bool { return len(during(t.all, span)) > 0 }
 

@@ -6,13 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Before level 3, a rebuild of the index could give a version another's blob, which its patches then inherit. Such bytes
@@ -29,9 +27,8 @@ func (s *store) compareLoop(ctx context.Context, dir *directory) {
 	done := &pb.Version{}
 	_ = dir.readMessage(comparedFile, done) // Without it, all is compared again.
 	note := func(id engine.ID) {
-		if done = versionOf(id); roster.Level(s.router.Cluster()) >= level.Three {
-			_ = dir.writeMessage(comparedFile, done)
-		}
+		done = versionOf(id)
+		_ = dir.writeMessage(comparedFile, done)
 	}
 	for rest := firstScrubAfter; wire.Sleep(ctx, rest) == nil; rest = compareAgainAfter {
 		if s.compareBorrowers(ctx, idOf(done), note) {

@@ -14,7 +14,7 @@ import (
 // After a recovery from a loss of metadata, the shards no longer name the versions of
 // the files that were lost, and would have them deleted. But a better copy of the
 // metadata may yet turn up. So the store keeps everything until an operator has accepted
-// the recovery.
+// the recovery, and repairs it too: see unnamed.go.
 //
 // An incarnation lives in one era, and acts on no word from a later one: notices wait
 // for a map as new as the shard's, and shards give no verdict to a store of an earlier era.
@@ -31,6 +31,7 @@ const eraFile = stampFile + ".era"
 const restoresFile = stampFile + ".restores"
 
 func (s *store) heedRecovery(recovery *pb.Recovery) {
+	s.ledger.setKeeping(recovery.GetPending())
 	switch was := s.keeping.Swap(recovery.GetPending()); {
 	case !was && recovery.GetPending():
 		s.log.Warn("deleting nothing until an operator runs 'realmfs accept-recovery'", "era", recovery.Era)

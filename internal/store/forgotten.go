@@ -17,11 +17,13 @@ import (
 // of a stripe which its shard does not know sees to all of that stripe's versions, and decodes those whose pieces are gone.
 
 func (s *store) isSoundDescription(id engine.ID) bool {
-	if !placement.IsDescription(versionOf(id)) {
-		return false
-	}
-	sound, _ := s.engine.Sound(id) // An error has stopped the engine.
-	return sound
+	return placement.IsDescription(versionOf(id)) && s.hasSound(id)
+}
+
+// offerDescription takes one that no stripe names. Its stripe counts as undecoded until a try has shown otherwise.
+func (s *store) offerDescription(id engine.ID) {
+	s.undecoded.LoadOrStore(id, true)
+	s.spares.offer(spare{piece: id})
 }
 
 // settleDescription reports whether a description that no stripe names may go.
@@ -33,6 +35,7 @@ func (s *store) settleDescription(ctx context.Context, id engine.ID) (settled bo
 	stripe, err := placement.ReadDescription(versionOf(id), description)
 	if err != nil {
 		s.log.Error("cannot use the description of a stripe", "version", id, "error", err)
+		s.undecoded.Store(id, false)
 		return true
 	}
 	successors, judged := s.successorsOf(ctx, stripe)
@@ -47,11 +50,7 @@ func (s *store) settleDescription(ctx context.Context, id engine.ID) (settled bo
 			settled, owing = settled && safe, owing || owed
 		}
 	}
-	if owing {
-		s.undecoded.Store(id, nil)
-	} else {
-		s.undecoded.Delete(id)
-	}
+	s.undecoded.Store(id, owing)
 	return settled
 }
 
@@ -82,12 +81,10 @@ type forgottenStripe struct {
 
 // settle reports whether a version needs no more of this stripe, and else whether it has yet to be decoded.
 func (f *forgottenStripe) settle(ctx context.Context, slot int, successor *pb.Version) (safe, owed bool) {
-	var decoded bool
 	var failure error
 	supplied := f.supplyAll(ctx, successor, func() (*pb.ReadReply, []byte, error) {
 		var data []byte
 		if data, failure = f.piece(ctx, slot); failure != nil {
-			decoded = true
 			data, failure = f.decode(ctx, slot)
 		}
 		return &pb.ReadReply{Context: contextAt(f.Stripe, slot), Checksums: wire.Checksums(data)}, data, failure
@@ -96,7 +93,11 @@ func (f *forgottenStripe) settle(ctx context.Context, slot int, successor *pb.Ve
 	if errors.Is(failure, errSourceless) && !slices.ContainsFunc(f.ledger.currentMap().Stores, awaited) {
 		return true, false // It is lost. While a recovery awaits an operator, each review tries again.
 	}
-	return supplied && f.isProtected(ctx, successor), decoded && !supplied
+	if cluster := f.ledger.currentMap(); supplied && cluster.Up(cluster.Group(successor.Group)) > 0 {
+		return f.isProtected(ctx, successor), false
+	}
+	_, failure = f.piece(ctx, slot)
+	return false, failure != nil
 }
 
 // piece also finds one that its store has handed over and dropped.
@@ -154,9 +155,15 @@ func (f *forgottenStripe) decode(ctx context.Context, wanted int) ([]byte, error
 }
 
 // undecodedStripes counts no description that has since been damaged or dropped, since no try at it would follow.
+// It counts one that the store had as it joined, and that has no final verdict yet.
 func (s *store) undecodedStripes() (count uint64) {
-	for id := range s.undecoded.Range {
-		if s.isSoundDescription(id.(engine.ID)) {
+	for _, id := range s.ledger.inheritedAndStaged() {
+		if _, offered := s.undecoded.Load(id); !offered && s.isSoundDescription(id) {
+			count++
+		}
+	}
+	for id, owing := range s.undecoded.Range {
+		if owing.(bool) && s.isSoundDescription(id.(engine.ID)) {
 			count++
 		}
 	}

@@ -30,6 +30,9 @@ const (
 	// pause of the asking store itself uses up only one step.
 	silenceStep  = 30 * time.Millisecond
 	silenceSteps = 3
+	// Steps in which its bytes arrive do not count, or a busy link would get two more copies of
+	// each write to carry. But maxSteps end before the client would move the write.
+	maxSteps = 12
 )
 
 // askForwarder gets the bytes of a write that came without them, in a buffer from the pool.
@@ -64,13 +67,16 @@ func (s *store) askForwarder(ctx context.Context, request *pb.WriteRequest) ([]b
 
 func (s *store) pollForwarder(ctx context.Context, address string, ask *pb.ForwardRequest) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
+	ctx, line := wire.WithLine(ctx)
 	var watch sync.WaitGroup
 	defer watch.Wait()
 	defer cancel()
 	watch.Go(func() {
 		defer cancel()
-		for range silenceSteps {
-			_ = wire.Sleep(ctx, silenceStep)
+		for step, silent := 0, 0; step < maxSteps && silent < silenceSteps && wire.Sleep(ctx, silenceStep) == nil; step++ {
+			if !line.MovedWithin(silenceStep) {
+				silent++
+			}
 		}
 	})
 	_, data, err := wire.Forward.CallBulk(ctx, s.node, address, ask, nil)
@@ -85,7 +91,7 @@ func (s *store) forward(ctx context.Context, request *pb.ForwardRequest, _ []byt
 	}
 	p := s.transit.join(id)
 	defer s.transit.leave(id, p)
-	if data := p.copy(); data != nil {
+	if data := p.share(ctx); data != nil {
 		return &pb.Empty{}, data, nil
 	}
 	// A store that asks late finds the write over, and the version on the disk.
@@ -93,7 +99,7 @@ func (s *store) forward(ctx context.Context, request *pb.ForwardRequest, _ []byt
 		return &pb.Empty{}, data, err
 	}
 	await(ctx, p.arrived, forwardPoll)
-	if data := p.copy(); data != nil {
+	if data := p.share(ctx); data != nil {
 		return &pb.Empty{}, data, nil
 	}
 	return nil, nil, wire.Errorf(pb.Failure_LACKS, "version %+v has not arrived", id)
@@ -134,8 +140,9 @@ type passing struct {
 	calls   int           // transit.mu guards it.
 	arrived chan struct{} // Closed when data is first set.
 
-	mu   sync.RWMutex
-	data []byte // The buffer of the client's call, for as long as that lasts.
+	mu     sync.RWMutex
+	data   []byte      // The buffer of the client's call, for as long as that lasts.
+	lender wire.Lender // Of that call, or nil.
 }
 
 func (t *transit) join(id engine.ID) *passing {
@@ -161,7 +168,7 @@ func (t *transit) leave(id engine.ID, p *passing) {
 
 // offer lets other stores have a write's bytes until withdraw is called. If the write is
 // repeated meanwhile, the first offer stands.
-func (t *transit) offer(id engine.ID, data []byte) (withdraw func()) {
+func (t *transit) offer(ctx context.Context, id engine.ID, data []byte) (withdraw func()) {
 	id = undigested(id)
 	p := t.join(id)
 	p.mu.Lock()
@@ -171,7 +178,7 @@ func (t *transit) offer(id engine.ID, data []byte) (withdraw func()) {
 		return func() { t.leave(id, p) }
 	default:
 	}
-	p.data = data
+	p.data, p.lender = data, wire.LenderOf(ctx)
 	close(p.arrived)
 	return func() {
 		t.mu.Lock()
@@ -179,19 +186,17 @@ func (t *transit) offer(id engine.ID, data []byte) (withdraw func()) {
 		t.mu.Unlock()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.data = nil
+		p.data, p.lender = nil, nil
 	}
 }
 
-// copy returns the bytes in a buffer from the pool, or nil if they are not on offer. A slow
-// receiver then holds its own copy, and does not delay the forwarder's answer to the client.
-func (p *passing) copy() []byte {
+// share returns the bytes for a call's reply, or nil if they are not on offer. They are on loan or in a buffer
+// from the pool, so a slow receiver does not delay the forwarder's answer to the client.
+func (p *passing) share(ctx context.Context) []byte {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	if p.data == nil {
-		return nil
+	if p.data == nil || p.lender != nil && p.lender.LendTo(wire.LenderOf(ctx)) {
+		return p.data
 	}
-	data := wire.TakeBuffer(len(p.data))
-	copy(data, p.data)
-	return data
+	return pooled(p.data)
 }

@@ -68,6 +68,11 @@ type ledger struct {
 	inheritedColumns map[uint32]bool    // Until their first review is over.
 	inheritedPieces  map[engine.ID]bool // A part of staged.
 
+	// What goes with a pending recovery: see unnamed.go and unshared.go.
+	keeping bool
+	shared  map[uint32]bool            // The groups of which the members have all that this store holds.
+	widths  map[uint32]placement.Width // By forgotten column. It is zero if the store has no description there.
+
 	// When the disk first and last had no room for a copy, since one last fitted.
 	firstRefusal, lastRefusal time.Time
 }
@@ -79,6 +84,7 @@ func newLedger() *ledger {
 		staged: map[engine.ID]time.Time{}, backlogs: map[uint32]*backlog{}, reviews: map[uint32]*review{},
 		away: map[uint32]bool{}, shardAway: make(chan uint32, realm.MaxShards),
 		inheritedColumns: map[uint32]bool{}, inheritedPieces: map[engine.ID]bool{},
+		shared: map[uint32]bool{}, widths: map[uint32]placement.Width{},
 	}
 }
 
@@ -101,6 +107,7 @@ func (l *ledger) hear(reply *pb.ReportReply) {
 			l.regroup(old.Group(group.Id), group)
 		}
 		l.retryWith(reply.Map.Stores)
+		l.relistBeside(old)
 	}
 	if heard := max(reply.Position, uint64(l.cluster.Position)); heard > l.heard {
 		close(l.news)
@@ -124,6 +131,7 @@ func (l *ledger) regroup(old, group *pb.Group) {
 	}
 	if is == member {
 		l.memberships++
+		delete(l.shared, group.Id)
 	}
 	switch {
 	case is == member && (was != member || old.Since != group.Since):
@@ -228,6 +236,7 @@ func (l *ledger) describe(status *pb.StoreStatus, sizes map[uint32]int64) {
 	defer l.mu.Unlock()
 	status.MapPosition = uint64(l.cluster.Position)
 	status.UnsettledPieces = uint64(len(l.inheritedColumns) + len(l.inheritedPieces))
+	status.UndecodedStripes = uint64(len(l.inheritedColumns))
 	status.OutOfRoom = len(l.backlogs) > 0 && l.lastRefusal.Sub(l.firstRefusal) >= outOfRoomAfter && time.Since(l.lastRefusal) < outOfRoomAfter
 	behind := l.behind()
 	if len(behind) == 0 {
@@ -250,6 +259,7 @@ func (l *ledger) describe(status *pb.StoreStatus, sizes map[uint32]int64) {
 		group.Missing, group.Sourceless = uint64(wanted), uint64(sourceless)
 		listed := r == nil || !r.lacking || r.resting
 		group.Stalled = sourceless > 0 && (sourceless == wanted && listed || l.urgency(id) == hopeless)
+		l.describeUnshared(group)
 		status.Groups = append(status.Groups, group)
 	}
 }
@@ -313,14 +323,16 @@ func (l *ledger) named(ids []engine.ID) {
 }
 
 // forget must come before the versions are dropped, so that a write that brings
-// one back in between leaves it staged.
+// one back in between leaves it staged. While a recovery is pending, what another store has stays wanted.
 func (l *ledger) forget(ids []engine.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, id := range ids {
 		delete(l.staged, id)
 		delete(l.inheritedPieces, id)
-		l.unwant(id)
+		if w := l.backlogs[id.Group].versions()[id]; !w.isHeld || w.sourceless {
+			l.unwant(id)
+		}
 	}
 	l.tell()
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/level"
-	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -91,10 +91,9 @@ func (s *store) checkLevel() error {
 	return max(roster.Level(s.router.Cluster()), level.OrTwo(s.note.GetLevels().GetServers())).Check()
 }
 
-// updateNote comes before the store acts on anything else in a reply of the timeline. It leaves the
-// backups alone while a recovery awaits an operator: nothing is deleted then, so they can still be restored.
-// Only the reply to a join has the whole map, and a store joins each era.
-func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Recovery, whole *pb.MapChange) {
+// updateNote comes before the store acts on anything else in a reply of the timeline. While a recovery is pending
+// it notes no expiry: nothing is deleted then, so those backups can still be restored.
+func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Recovery) {
 	latest := s.router.Cluster()
 	note := &pb.StoreNote{
 		Cluster: s.note.GetCluster(), Backups: s.note.GetBackups(), RosterVersion: s.note.GetRosterVersion(),
@@ -106,17 +105,10 @@ func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Rec
 	if backups == nil { // The timeline may have gone back to before the first.
 		backups = &pb.Backups{Position: recovery.GetEra()}
 	}
-	if backups.GetPosition() > note.Backups.GetPosition() && !recovery.GetPending() {
+	if recovery.GetPending() {
+		note.Backups = withNewest(note.Backups, backups)
+	} else if backups.GetPosition() > note.Backups.GetPosition() {
 		note.Backups = backups
-	}
-	if note.First = s.note.GetFirst(); recovery.GetPending() {
-		isNew := note.Backups == nil && s.note.GetLevels() == nil && s.note.GetRepaired() == nil // The disk has noted none of those yet.
-		if note.Repaired = backups; isNew && note.First == nil {
-			note.First = backups
-		}
-		if note.Holders = s.note.GetHolders(); note.First == nil && note.Holders == nil && whole != nil {
-			note.Holders = holdersIn(new(placement.Map).With(whole))
-		}
 	}
 	if proto.Equal(note, s.note) {
 		return
@@ -129,21 +121,13 @@ func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Rec
 	s.note = note
 }
 
-func holdersIn(cluster *placement.Map) (addresses []string) {
-	duties := cluster.Duties()
-	for _, store := range cluster.Present() {
-		if duties[store.Id] > 0 {
-			addresses = append(addresses, store.Address)
-		}
+// withNewest adds the timeline's newest backup to a noted list, in place of any that was added so before.
+// The list keeps its position, so it shows no more backups as expired than it did.
+func withNewest(noted, latest *pb.Backups) *pb.Backups {
+	kept := latest.GetKept()
+	if len(kept) == 0 || kept[len(kept)-1].Position <= noted.GetPosition() {
+		return noted
 	}
-	return addresses
-}
-
-// noteForTimeline leaves out what only a restore needs, and grows with the cluster.
-func (s *store) noteForTimeline() *pb.StoreNote {
-	note := proto.CloneOf(s.note)
-	if note != nil {
-		note.Holders = nil
-	}
-	return note
+	older := slices.DeleteFunc(slices.Clone(noted.GetKept()), func(backup *pb.Backup) bool { return backup.Position > noted.Position })
+	return &pb.Backups{Position: noted.GetPosition(), Kept: append(older, kept[len(kept)-1])}
 }

@@ -44,6 +44,8 @@ var (
 type effort struct {
 	thorough bool // It also asks the stores that are down.
 	slow     int  // How many earlier tries have ended with errSlow.
+	// description is set for the contents of a stripe that its shard has forgotten.
+	description engine.ID
 }
 
 // fetch repairs a version from the group, or else from its stripe. It fails with engine.ErrAbsent if no store gave the version.
@@ -53,11 +55,18 @@ func (s *store) fetch(ctx context.Context, id engine.ID, try effort) error {
 		peers = slices.DeleteFunc(peers, (*pb.Store).GetDown)
 	}
 	err := s.copyFrom(ctx, &s.repairDownloads, id, peers, try.slow)
-	// A copy that its whole group lacks has mostly been released, which the shard says after the first try.
-	if err != nil && (placement.IsColumn(id.Group) || try.thorough) {
-		if err = s.copyFromStripe(ctx, &s.repairDownloads, id, try.slow, err); err == nil {
-			s.repaired.Add(1)
-		}
+	switch {
+	case err == nil:
+		return nil
+	case try.description != engine.ID{} && errors.Is(err, engine.ErrAbsent):
+		err = s.copyDescribed(ctx, id, try)
+	case s.isOfLostShard(id):
+	case placement.IsColumn(id.Group) || try.thorough:
+		// A copy that its whole group lacks has mostly been released, which the shard says after the first try.
+		err = s.copyFromStripe(ctx, &s.repairDownloads, id, try.slow, err)
+	}
+	if err == nil {
+		s.repaired.Add(1)
 	}
 	return err
 }
@@ -215,8 +224,8 @@ func (s *store) repairLoop(ctx context.Context, in lane) {
 		}
 		s.restore(ids)
 		got, failed := s.repairSome(ctx, ids)
-		// Perhaps nobody has them because they have been released.
-		s.judgeAll(ctx, failed, func(verdicts) {})
+		// Perhaps nobody has them because they have been released, or were never committed.
+		s.judgeAll(ctx, failed, func(v verdicts) { s.ledger.doubt(v.staged) })
 		_ = s.engine.NoteLacking(s.ledger.sourceless(failed)) // An error has stopped the engine.
 		if got == 0 {
 			_ = wire.Sleep(ctx, fetchAfter)

@@ -48,6 +48,7 @@ type backlog struct {
 }
 
 type want struct {
+	heldCopy
 	due   time.Time
 	tries int
 	slow  int // How many of the tries ran out of time on a store that was alive.
@@ -122,7 +123,10 @@ func (l *ledger) makeRoom(group uint32) (skipped int) {
 }
 
 // want notes versions that the store should hold, to be fetched after a while.
-func (l *ledger) want(ids []engine.ID, after time.Duration) {
+func (l *ledger) want(ids []engine.ID, after time.Duration) { l.wantHeld(ids, heldCopy{}, after) }
+
+// wantHeld is want with a reason that does not depend on a shard.
+func (l *ledger) wantHeld(ids []engine.ID, why heldCopy, after time.Duration) {
 	if len(ids) == 0 {
 		return
 	}
@@ -131,7 +135,12 @@ func (l *ledger) want(ids []engine.ID, after time.Duration) {
 	due := time.Now().Add(after)
 	for _, id := range ids {
 		b := l.backlogs[id.Group]
-		if _, known := b.versions()[id]; known || l.roleIn(l.cluster.Group(id.Group)) != member {
+		if l.roleIn(l.cluster.Group(id.Group)) != member || why.isHeld && !l.keeping {
+			continue
+		}
+		if w, known := b.versions()[id]; known {
+			w.heldCopy = heldCopy{w.isHeld || why.isHeld, cmp.Or(why.description, w.description), w.isOnlyNoticed && why.isOnlyNoticed}
+			b.set(id, w)
 			continue
 		}
 		if b == nil {
@@ -139,7 +148,7 @@ func (l *ledger) want(ids []engine.ID, after time.Duration) {
 			l.backlogs[id.Group] = b
 		}
 		if l.wanted < maxWanted || len(b.wanted) < 4*l.pageSize() {
-			b.set(id, want{due: due})
+			b.set(id, want{heldCopy: why, due: due})
 			l.wanted++
 		} else {
 			l.addReview(id.Group, retryAfter, true)
@@ -173,6 +182,19 @@ func (l *ledger) unwant(id engine.ID) {
 	l.resumeListing(id.Group)
 }
 
+// doubt takes versions that a shard calls staged. If only a notice has asked for one, and no store has it, a review decides
+// whether it is needed. The verdict alone cannot, since it may be a deposed leader's.
+func (l *ledger) doubt(staged []engine.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range staged {
+		if w := l.backlogs[id.Group].versions()[id]; w.isOnlyNoticed && w.sourceless && !l.keeping {
+			l.addReview(id.Group, retryAfter, true)
+			l.unwant(id)
+		}
+	}
+}
+
 func (l *ledger) resumeListing(group uint32) {
 	if r := l.reviews[group]; r != nil && !r.due.After(time.Now()) && l.canList(group) {
 		l.reconcile.ring()
@@ -192,7 +214,7 @@ func (l *ledger) stillWanted(id engine.ID, sound func(engine.ID) (bool, error)) 
 	if ok, _ := sound(id); !ok {
 		// A first try does not wait for stores that are down, so that many versions
 		// without a source are passed over quickly.
-		return effort{thorough: w.tries > 0, slow: w.slow}, true
+		return effort{thorough: w.tries > 0, slow: w.slow, description: w.description}, true
 	}
 	l.unwant(id)
 	if l.backlogs[id.Group] == nil {
@@ -298,7 +320,7 @@ func (l *ledger) tried(id engine.ID, err error) {
 	if errors.Is(err, errSlow) {
 		w.slow++
 	}
-	next := want{due: now.Add(pause), tries: w.tries + 1, slow: w.slow, sourceless: sourceless}
+	next := want{heldCopy: w.heldCopy, due: now.Add(pause), tries: w.tries + 1, slow: w.slow, sourceless: sourceless}
 	if sourceless && l.urgency(id.Group) == routine {
 		next.goneSince = cmp.Or(w.goneSince, now)
 	}
@@ -326,7 +348,7 @@ func (l *ledger) retry(group uint32) {
 	}
 	for id, w := range b.wanted {
 		if w.tries > 0 {
-			b.set(id, want{slow: w.slow})
+			b.set(id, want{heldCopy: w.heldCopy, slow: w.slow})
 		}
 	}
 	b.failures = 0

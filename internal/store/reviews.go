@@ -30,6 +30,9 @@ type review struct {
 	// make room. The pass then rests at its end, and is repeated.
 	skipped int
 	resting bool
+	// sources are listed before the shards while a recovery is pending. Only reconcileLoop uses these.
+	sources    []listing
+	hasSources bool
 }
 
 // restartReview replaces a group's review, so a pass that is under way counts for nothing.
@@ -127,6 +130,7 @@ func (r *review) reopen() {
 		}
 	}
 	r.stale, r.mustList, r.skipped = false, r.mustList || r.skipped > 0, 0
+	r.hasSources = false
 }
 
 // cover takes in shards that are new to the pass.

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
@@ -66,6 +67,7 @@ func inRig(t *testing.T, test func(*rig)) {
 		r.meta.SetCluster(42)
 		describe := func(context.Context, *pb.Empty) (*pb.Cluster, error) {
 			cluster, err := roster.Found([]string{"meta"}, 2, 0)
+			cluster.Levels = &pb.Levels{Servers: int32(level.Highest), Mounts: int32(level.Highest)}
 			cluster.Id = r.meta.Cluster()
 			return cluster, err
 		}

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/realmfs/realmfs/internal/placement"
@@ -67,6 +69,12 @@ func (l *ledger) inherit(held []uint32) {
 			l.addReview(group, 0, false)
 		}
 	}
+}
+
+func (l *ledger) inheritedAndStaged() []engine.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.inheritedPieces))
 }
 
 // handOver reports whether a spare may go. Every store that is up must have its part of

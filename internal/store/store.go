@@ -133,13 +133,15 @@ type store struct {
 	encodings   slots
 	doubtedSets sync.Map // From the id of a set to when a stripe of it last lacked too many pieces.
 	spares      *spares
-	undecoded   sync.Map // Its keys are the descriptions that count as pb.StoreStatus.undecoded_stripes.
+	undecoded   sync.Map // By description that no stripe names: whether it counts in pb.StoreStatus.undecoded_stripes.
 
-	kin     kin
-	transit transit
-	heat    heat
-	proxy   *proxy
-	inquiry inquiry
+	kin      kin
+	transit  transit
+	heat     heat
+	proxy    *proxy
+	blobs    *blobs
+	inquiry  inquiry
+	progress writeProgress
 
 	watchdog    watchdog
 	nonce       uint64      // Tells this incarnation from any other process, even before it has joined.
@@ -160,7 +162,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		reads: newTurns(maxReads), heavyWrites: newTurns(maxHeavyWrites), baseFetches: newTurns(maxBaseFetches), rosterLookups: newTurns(1),
 		rebuilds: newTurns(maxRebuilds), encodings: make(slots, maxEncodings), spares: newSpares(),
 		arrivals: map[engine.ID]*arrival{}, questions: map[uint32]*turns{},
-		proxy: newProxy(), witness: witness, nonce: rand.Uint64() | 1, inquiry: inquiry{turn: make(slots, 1)},
+		proxy: newProxy(), blobs: newBlobs(), witness: witness, nonce: rand.Uint64() | 1, inquiry: inquiry{turn: make(slots, 1)},
 	}
 	err := s.run(ctx, config, dir)
 	if s.router == nil {
@@ -196,11 +198,13 @@ func (s *store) run(ctx context.Context, config Config, dir *directory) (err err
 	wire.Reserve.Handle(s.node, s.reserve)
 	wire.Prospect.Handle(s.node, s.prospect)
 	wire.Read.HandleBulk(s.node, s.serveRead)
+	wire.ReadBlob.HandleBulk(s.node, s.readBlob)
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
 	wire.Knock.Handle(s.node, s.answerKnock)
 	wire.ServeCallBack(s.node)
 	wire.Inventory.Handle(s.node, s.inventory)
+	wire.Progress.Handle(s.node, s.progress.serve)
 	wire.Measure.Handle(s.node, s.measure)
 	wire.Encode.Handle(s.node, s.encode)
 	wire.PutCopy.HandleBulk(s.node, s.putCopy)
@@ -215,6 +219,7 @@ func (s *store) run(ctx context.Context, config Config, dir *directory) (err err
 	if err != nil {
 		return err
 	}
+	defer s.blobs.fetchers.Wait()
 	defer stop()
 
 	loops.Go(func() error { return s.engine.Run(ctx) })
@@ -225,7 +230,7 @@ func (s *store) run(ctx context.Context, config Config, dir *directory) (err err
 		}
 		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
 		loops.Go(func() error { s.compareLoop(ctx, dir); return nil })
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.waryLoop, s.awayLoop, s.trashLoop} {
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.blobLoop, s.waryLoop, s.awayLoop, s.trashLoop, s.sharedLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
 		for range spareWorkers {
@@ -268,7 +273,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	s.restores = dir.readNumber(restoresFile)
 	seen := s.witness.seen(timelineGroup)
 	reply, err := s.askToJoin(ctx, &pb.JoinRequest{
-		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce, Note: s.noteForTimeline(),
+		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce, Note: s.note,
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
 	})
 	if err != nil {
@@ -291,10 +296,10 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	s.noteRestores(dir, reply.Restores)
 	s.witness.note(timelineGroup, seen, reply.Point)
 	s.router.Learn(reply.Roster)
-	if err := s.checkLevel(); err != nil {
+	if err := cmp.Or(s.checkLevel(), s.router.CheckServerLevels(ctx)); err != nil {
 		return err
 	}
-	s.updateNote(dir, reply.Backups, reply.Recovery, reply.Map)
+	s.updateNote(dir, reply.Backups, reply.Recovery)
 	s.era = reply.Recovery.GetEra()
 	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
@@ -333,7 +338,7 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 			}
 		}
 		// A report that takes long to get through would tell of the past.
-		attempt, cancel := context.WithTimeout(ctx, wire.LongPoll)
+		attempt, cancel := context.WithTimeout(ctx, wire.LongPoll+s.router.SuspicionDelay())
 		status := s.status()
 		s.ledger.reporting(status)
 		s.toldFull.Store(status.Full)
@@ -352,12 +357,13 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 			if err := s.checkLevel(); err != nil {
 				return err
 			}
-			s.updateNote(dir, reply.Backups, reply.Recovery, nil)
+			s.updateNote(dir, reply.Backups, reply.Recovery)
 			s.heedRecovery(reply.Recovery)
 			s.noteRestores(dir, reply.Restores)
 			fencedAfter = reply.Position
 			s.witness.note(timelineGroup, seen, reply.Point)
 			s.ledger.hear(reply)
+			s.noteCrowd()
 			s.engine.EndReservations(reply.Fenced)
 			if self := s.ledger.currentMap().Store(s.id); self.GetRemoved() {
 				return ErrRemoved
@@ -376,6 +382,15 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 	}
 }
 
+// noteCrowd has many stores spare the metas as many clients do. Each calls every group, so it counts that many times.
+func (s *store) noteCrowd() {
+	callers := uint32(len(s.ledger.currentMap().Stores)) * (s.router.Cluster().Shards + 1)
+	if callers < wire.LargeCrowd {
+		callers = 0
+	}
+	s.router.SetCrowd(callers)
+}
+
 // fullLingers is how long clients may take to learn that a store has room again.
 const fullLingers = 3 * wire.HeartbeatEvery
 
@@ -390,9 +405,13 @@ func (s *store) status() *pb.StoreStatus {
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
 		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(), SpareBytes: uint64(stats.SpareBytes),
 		LatelyFull: time.Since(stats.LastFull) < fullLingers, Reads: s.served.Load(), ProxyReads: s.proxy.reads.Load(),
-		Program: wire.ThisProgram(), Clock: time.Now().Unix(), UndecodedStripes: s.undecodedStripes(),
+		Program: wire.ThisProgram(), Clock: time.Now().Unix(),
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())
+	status.UndecodedStripes += s.undecodedStripes() // A review offers its descriptions before it ends, so these come second.
+	for _, group := range status.Groups {
+		group.OnlyTrash = s.engine.HasOnlyTrash(group.Id)
+	}
 	return status
 }
 

@@ -31,15 +31,14 @@ func (s *store) restore(ids []engine.ID) {
 }
 
 // trashLostShards deals with the versions of shards that were added after the backup that has been
-// restored. No shard is left to judge them. The store learnt the roster as it joined this era,
-// so a shard that it does not know cannot name a version of an earlier era.
+// restored. No shard is left to judge them.
 func (s *store) trashLostShards() error {
 	for _, group := range s.heldGroups() {
 		for after := (engine.ID{Group: group, Shard: s.router.Cluster().Shards + 1}); ; {
 			page, err := s.engine.List(after, engine.LastOf(group), wire.MaxVersionsPerPage)
 			var lost []engine.ID
 			for _, held := range page {
-				if after = held.ID; held.Session < s.era {
+				if after = held.ID; s.isOfLostShard(held.ID) {
 					lost = append(lost, held.ID)
 				}
 			}

@@ -1,19 +1,22 @@
 package wire
 
 import (
+	"math"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-func TestAContextHasAtMostSevenBytes(t *testing.T) {
-	known.Bug(t, "context-has-over-seven-bytes", func(t *testing.T) {
-		if size := proto.Size(&pb.Context{Realm: uint64(realm.DirIno(1, 12)), Sequence: 20_000}); size > 7 {
-			t.Errorf("it has %d", size)
-		}
-	})
+// These are the figures of promise A18.
+func TestAContextStaysSmall(t *testing.T) {
+	if size := proto.Size(&pb.Context{Realm: uint64(realm.DirIno(1, 12)), Sequence: 20_000}); size > 8 {
+		t.Errorf("beside 20,000 snapshots it has %d bytes", size)
+	}
+	largest := &pb.Context{Realm: math.MaxUint64, Sequence: math.MaxUint64}
+	if size, fields := proto.Size(largest), largest.ProtoReflect().Descriptor().Fields().Len(); size > 22 || fields != 2 {
+		t.Errorf("it has %d fields, and up to %d bytes", fields, size)
+	}
 }

@@ -74,6 +74,12 @@ func NotLeader(leader string) error {
 	return &Error{Code: pb.Failure_NOT_LEADER, Leader: leader, Message: "this node does not lead the group"}
 }
 
+// ErrCutOff refuses what would need more of a version than its permit covers.
+var ErrCutOff = Denied(syscall.ERANGE, "the permit does not cover what a truncation has cut off the version")
+
+// IsCutOff also knows an ErrCutOff that has crossed the network.
+func IsCutOff(err error) bool { return Is(err, pb.Failure_REFUSED) && errors.Is(err, syscall.ERANGE) }
+
 // Is reports whether err is a failed call with the given code.
 func Is(err error, code pb.Failure_Code) bool {
 	e, ok := errors.AsType[*Error](err)

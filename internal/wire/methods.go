@@ -39,6 +39,8 @@ const (
 	HeartbeatEvery = time.Second
 	// FenceAfter is how long a session may be silent, or ignore a recall.
 	FenceAfter = 30 * time.Second
+	// RecallPatience is how long others wait for the write lease of a session that is still getting its writes in.
+	RecallPatience = 30 * time.Minute
 	// ReservationTerm is how long a store keeps room for a session that does not renew it. It outlasts a fence.
 	ReservationTerm = FenceAfter * 3 / 2
 	// LongPoll is the longest that a server holds a call while it waits for news.
@@ -139,6 +141,7 @@ var (
 	Stat           = Method[pb.StatRequest, pb.StatReply]{ID: 41, Who: Everyone}
 	List           = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
 	Renew          = Method[pb.RenewRequest, pb.RenewReply]{ID: 54, Who: Everyone}
+	LastParent     = Method[pb.LastParentRequest, pb.LastParentReply]{ID: 3417, Who: Everyone}
 	Glance         = Method[pb.GlanceRequest, pb.GlanceReply]{ID: 173, Who: Everyone, Work: glanceWork}
 	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone, Work: glanceWork}
 	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers, Work: logWork}
@@ -195,6 +198,8 @@ var (
 	// Reserve and Prospect share a connection with the caller's writes, so they need no other.
 	Reserve  = Method[pb.ReserveRequest, pb.ReserveReply]{ID: 230, Who: Writers, Lane: Bulk}
 	Prospect = Method[pb.ProspectRequest, pb.ProspectReply]{ID: 231, Who: Writers, Lane: Bulk}
+	// Progress is how a shard finds out whether the holder of a recalled lease is getting its writes in.
+	Progress = Method[pb.ProgressRequest, pb.ProgressReply]{ID: 86, Who: Servers}
 	// Knock succeeds if the address leads to the store that has asked for a CallBack.
 	Knock = Method[pb.CallBackRequest, pb.Empty]{ID: 155, Who: Servers}
 	// Forward is how the other members of a group get the bytes that a client has sent to one.

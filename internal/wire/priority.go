@@ -61,16 +61,16 @@ func (c *readCredit) priorityOf(method uint16, lane Lane) Priority {
 	case FindPin.ID: // Only the start of a task waits for this and the next.
 		c.forfeit()
 		return Background
-	case HoldPins.ID:
+	case HoldPins.ID, Input.ID:
 		return Background
 	case Renew.ID:
 		if c.hasTerms {
 			return min(c.spend(lane), Soon)
 		}
 		return c.spend(lane)
-	case Lookup.ID, Stat.ID, List.ID, Subtree.ID, Glance.ID, RenewAtOnce.ID, Read.ID:
+	case Lookup.ID, Stat.ID, List.ID, Subtree.ID, Edition.ID, Glance.ID, RenewAtOnce.ID, Read.ID, ReadBlob.ID:
 		return c.spend(lane)
-	case Leader.ID: // A crowd that finds its leaders slow must not make them slower for those who save.
+	case Leader.ID, AwaitLead.ID: // A crowd that finds its leaders slow must not make them slower for those who save.
 		if !c.isSaving() {
 			return Background
 		}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -77,7 +78,10 @@ func HasOnlyMarkOf(inode *pb.Inode, session uint64) bool {
 }
 
 // Unfinished reports whether a file is being written, or was left by a writer that never closed it.
-func Unfinished(inode *pb.Inode) bool { return BeingWritten(inode) || inode.Abandoned }
+func Unfinished(inode *pb.Inode) bool {
+	writes := func(session uint64) bool { return session != 0 && !slices.Contains(inode.Readers, session) }
+	return writes(inode.Writer) || slices.ContainsFunc(inode.OpenIn, writes) || inode.Abandoned
+}
 
 // LeasesOn returns the leases that a change to an inode's attributes or links must recall.
 func LeasesOn(inode *pb.Inode) []ReadLease {

@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Probes and retries are meant for a leader that has failed, but one that is only
@@ -12,6 +14,10 @@ import (
 // and keep its crew from electing another. So a router spaces them out: by how
 // many it knows to be doing likewise, and by how long it has been without an answer.
 // A leader that is only silent, and that an election's time has not replaced, is most likely busy. It is then probed rarely.
+// None of this delays the way to a new leader that can be reached, which tells its callers (heirs.go).
+
+// LargeCrowd is a number of callers from which on their turning to a new leader can itself overload the metas.
+const LargeCrowd = 1000
 
 const (
 	// gapPerCaller holds all callers together to about 10,000 rounds of probes a second.
@@ -125,7 +131,11 @@ func (r *Router) mayProbe(group realm.Shard) bool {
 	if t.since.IsZero() {
 		t.since = now
 	}
-	t.next = now.Add(r.gap(group))
+	gap := r.gap(group)
+	if r.crowd >= LargeCrowd*gapPerCaller && roster.Level(r.Cluster()) >= level.Four { // An heir will tell of itself.
+		gap = max(gap, jittered(r.busyGap()))
+	}
+	t.next = now.Add(gap)
 	r.troubles[group] = t
 	return true
 }

@@ -117,6 +117,9 @@ func TraceOf(job *pb.Restore) *pb.RestoreTrace {
 	return &pb.RestoreTrace{Number: job.Number, Clone: job.Undo == nil, Target: job.Target, Began: job.Time, Top: cmp.Or(job.Top, job.Occupant)}
 }
 
+// IsGradual reports whether a restore, which may be nil, is in a gradual switch.
+func IsGradual(job *pb.Restore) bool { return job.GetGradual() && job.Stage == pb.Restore_SWITCHING }
+
 // MaxReceiving is how many reservations one caller may hold (R21).
 const MaxReceiving = 16
 

@@ -33,7 +33,7 @@ const (
 
 // InodeWeight returns the weight of rewriting an inode, which may be nil, without its ancestors.
 func InodeWeight(inode *pb.Inode) int {
-	weight := RecordWeight + len(inode.GetTarget()) + linkWeight*(len(inode.GetParents())+len(inode.GetOpenIn())+len(inode.GetSuperseded()))
+	weight := RecordWeight + len(inode.GetTarget()) + linkWeight*(len(inode.GetParents())+len(inode.GetOpenIn())+len(inode.GetSuperseded())+len(inode.GetReaders()))
 	for _, xattr := range inode.GetXattrs() {
 		weight += ElementWeight + len(xattr.Name) + len(xattr.Value)
 	}

@@ -3,7 +3,7 @@ package wire
 import "github.com/realmfs/realmfs/internal/wire/pb"
 
 // A crew that has gone back unnoticed gives the numbers of lost inodes to new ones. So each
-// inode also has a random tag. A client shows the tags that it knows with each change and each
+// inode also has a random tag. A client shows the tags that it knows with each change, lookup and
 // request for a write lease, and checks those of the records that it gets. A mismatch gives ESTALE.
 
 // TagsDiffer reports whether two tags are of different inodes. The tag 0 proves nothing.

@@ -14,10 +14,11 @@ var methodNames = map[uint16]string{
 	List.ID: "list", Renew.ID: "renew", RenewAtOnce.ID: "renew_at_once", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
 	FindPin.ID: "find_pin", HoldPins.ID: "hold_pins", DeleteMarker.ID: "delete_marker",
+	Take.ID: "take", Input.ID: "input", NoteTask.ID: "note_task", Tasks.ID: "tasks",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
 	Recall.ID: "recall", Glance.ID: "glance", Subtree.ID: "subtree", DirSizes.ID: "dir_sizes",
-	ReadCached.ID: "read_cached",
-	Write.ID:      "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
+	ReadCached.ID: "read_cached", Edition.ID: "edition", ReadBlob.ID: "read_blob", AwaitLead.ID: "await_lead",
+	Write.ID: "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
 }
 
 // Tally counts calls by method. It is safe for concurrent use.

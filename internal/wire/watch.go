@@ -109,6 +109,9 @@ func (r *Router) watch() {
 			a.cancel()
 			continue
 		}
+		if min(waited-r.Node.FirstCall(), now.Sub(node.heard)) >= suspectAfter {
+			r.awaitHeir(route)
+		}
 		probe := !probed[route.hop()] && a.suspects(now, waited-r.Node.FirstCall(), node, r.expectedDelay(ServesHeartbeat(a.ctx)))
 		if !node.probed && !probe || !allowed[route] && !r.mayProbeSilent(route) {
 			continue

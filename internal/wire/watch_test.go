@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -200,4 +201,37 @@ func TestReadersOfALargeFarmDoNotProbeALeaderThatIsAsSlowAsUsual(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Heirs tell of themselves from level 4 on, so a large crowd need hardly look for one.
+func TestALargeCrowdRarelyProbesACrewWithoutALeader(t *testing.T) {
+	for servers, rarely := range map[level.Level]bool{level.Three: false, level.Four: true} {
+		synctest.Test(t, func(t *testing.T) {
+			net, names := simnet.New(1), []string{"a:1", "b:1", "c:1"}
+			defer net.Close()
+			cluster, err := roster.Found(names, 1, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			cluster.Levels = &pb.Levels{Servers: int32(servers)}
+			var probes atomic.Int32
+			for _, name := range names {
+				node := wire.NewNode(net.Node(name))
+				wire.Leader.Handle(node, func(context.Context, *pb.Header) (*pb.Empty, error) { probes.Add(1); return nil, wire.NotLeader("") })
+				wire.Reach.Handle(node, func(context.Context, *pb.Milestone) (*pb.Empty, error) { return nil, wire.NotLeader("") })
+				if _, err := node.Listen(name); err != nil {
+					t.Fatal(err)
+				}
+			}
+			router := wire.NewRouter(wire.NewNode(net.Node("client")), names, cluster)
+			router.SetCrowd(10000)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, _ = wire.Reach.Ask(ctx, router, 0, &pb.Milestone{})
+			// A round asks two members. The gaps are at least 3.75 s, or else under 4 s and mostly 2.
+			if n := probes.Load(); n == 0 || n <= 2*17 != rarely {
+				t.Errorf("at level %d there were %d probes in a minute", servers, n)
+			}
+		})
+	}
 }

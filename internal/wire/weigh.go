@@ -40,10 +40,13 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.Header.surrendered":        8 * MaxSteps,
 	"realmfs.HoldPinsRequest.sequences": MaxSessionPins,
 	"realmfs.FindPinRequest.except":     MaxPinExceptions,
+	"realmfs.NoteTaskRequest.places":    MaxTaskDirs,
 	"realmfs.PinChoice.except":          MaxPinExceptions,
 	"realmfs.Relayed.message":           MaxMessage,
 	"realmfs.Remover.checked":           2,
 	"realmfs.RenewAtOnceRequest.shards": MaxShardsAtOnce,
+	"realmfs.RunningTask.dirs":          MaxTaskDirs,
+	"realmfs.TakeRequest.inputs":        MaxInputs,
 	"realmfs.Staged.holders":            16,
 	"realmfs.User.groups":               MaxGroups,
 }
@@ -83,7 +86,20 @@ type DiskMeter interface {
 	Writing(bytes int) (done func(written bool))
 }
 
+// Lender is a Meter whose Network can send one call's bulk in the reply to another, without a copy.
+type Lender interface {
+	// LendTo reports whether it keeps the bulk until the borrower's reply has been sent. Only the borrower's
+	// handler may call it, and only while the lender's is running. That reply does not count as Pooled.
+	LendTo(borrower Lender) bool
+}
+
 type meterKey struct{}
+
+// LenderOf is for the handler of a call in the Bulk lane. It returns nil if the Network lends nothing.
+func LenderOf(ctx context.Context) Lender {
+	lender, _ := ctx.Value(meterKey{}).(Lender)
+	return lender
+}
 
 // Writing is DiskMeter.Writing for the handler of a call in the Bulk lane.
 func Writing(ctx context.Context, bytes int) (done func(written bool)) {

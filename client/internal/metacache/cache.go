@@ -90,12 +90,14 @@ type holding struct {
 	use   *list.Element
 
 	trueSince uint64 // A tick by which all of it had become true.
+	tag       uint64 // Of the live directory, or 0 (tags.go).
 
 	// names were learnt one by one, or changed by this client. They overrule listed. Nil stands for an absent name.
 	names map[string]*pb.Entry
 	// listed has the directory's first entries in order, or those of the window. If complete, it reaches the last.
 	listed   []*pb.Entry
 	complete bool
+	isLarge  bool                // Of a directory in a snapshot: a subtree would leave its listing out.
 	misses   int                 // Names learnt since the last page was added.
 	files    map[uint64]struct{} // Their keys in Cache.files.
 
@@ -171,20 +173,20 @@ func (c *Cache) find(in tree, lease wire.ReadLease) *holding {
 
 func (c *Cache) contents(dir ID) *holding { return c.find(treeOf(dir), wire.ContentsLease(dir.Ino)) }
 
-// Name returns the inode that a name leads to, or 0 if the name is absent.
-func (c *Cache) Name(dir ID, name string) (ino uint64, from Origin, known bool) {
+// Name returns the inode that a name leads to, or 0 if the name is absent. Its tag may be unknown.
+func (c *Cache) Name(dir ID, name string) (ino, tag uint64, from Origin, known bool) {
 	if h := c.contents(dir); h != nil {
 		entry, known := h.entry(name)
 		if known && !h.edits.hidden[name] {
-			return entry.GetIno(), c.originOf(h), true
+			return entry.GetIno(), entry.GetTag(), c.originOf(h), true
 		}
 	}
 	h := c.places[place{dir.Ino, name}]
 	if h == nil || dir.Snapshot != 0 {
-		return 0, Origin{}, false
+		return 0, 0, Origin{}, false
 	}
 	c.recent.MoveToFront(h.use)
-	return h.placed.Ino, c.originOf(h), true
+	return h.placed.Ino, h.placed.Tag, c.originOf(h), true
 }
 
 func (h *holding) entry(name string) (entry *pb.Entry, known bool) {
@@ -266,6 +268,20 @@ func (c *Cache) NextPage(dir ID, missed string) (after string, worthIt bool) {
 		h.misses = missesPerPage // Another thread's change may overlap the page, and then it is wasted.
 	}
 	return h.lastListed(), h.bytes < c.limit/2 // A directory that outgrows the cache is dropped whole, and would be fetched without end.
+}
+
+// IsLarge reports whether a directory of a snapshot is known to be listed in a subtree only if that is asked for.
+func (c *Cache) IsLarge(dir ID) bool {
+	h := c.contents(dir)
+	return h != nil && h.isLarge
+}
+
+// Misses returns how many of a directory's names have been learnt one by one since its last page.
+func (c *Cache) Misses(dir ID) int {
+	if h := c.contents(dir); h != nil {
+		return h.misses
+	}
+	return 0
 }
 
 // WantsListing reports whether a read in a directory should ask for its listing too. It should

@@ -87,7 +87,7 @@ func (a Answer) Page(after string, page *pb.ListReply) {
 	a.cache.moveWindow(a.holding(wire.ContentsLease(page.Dir.GetIno())), after)
 	a.File(File{Inode: page.Dir})
 	if !page.Partial {
-		a.entries(page.Dir.GetIno(), after, page.Entries, page.More)
+		a.entries(page.Dir.GetIno(), after, a.taggedEntries(page), page.More)
 	}
 	a.Inodes(page)
 }
@@ -108,6 +108,15 @@ func (a Answer) Inodes(page *pb.ListReply) {
 func (a Answer) Listings(pages []*pb.ListReply) {
 	for _, page := range pages {
 		a.Page("", page)
+	}
+}
+
+// Large notes the directories that a subtree has left out for their size.
+func (a Answer) Large(dirs []uint64) {
+	for _, dir := range dirs {
+		if h := a.holding(wire.ContentsLease(dir)); h != nil {
+			h.isLarge = true
+		}
 	}
 }
 
@@ -137,6 +146,7 @@ func (a Answer) File(file File) {
 		return
 	}
 	if live && realm.Ino(inode.Ino).IsDir() {
+		a.noteTag(inode)
 		a.place(inode)
 	}
 	h := a.holding(cover)

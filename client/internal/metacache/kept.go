@@ -204,7 +204,7 @@ func (h *holding) occupantsAfter(step *pb.Step, outcome *pb.Outcome) []*pb.Entry
 	}
 	for _, record := range outcome.Inodes { // What a step has made comes first.
 		if step.GetMake() != nil || record.Ino == step.GetLink().GetIno() {
-			return []*pb.Entry{{Ino: record.Ino, Type: record.Mode & syscall.S_IFMT}}
+			return []*pb.Entry{{Ino: record.Ino, Type: record.Mode & syscall.S_IFMT, Tag: record.Tag}}
 		}
 	}
 	return nil
@@ -215,7 +215,7 @@ func (c *Cache) setName(h *holding, name []byte, occupant *pb.Entry) {
 	c.forgetName(h, string(name))
 	h.edits.unmerged = true
 	if occupant != nil {
-		c.addName(h, string(name), &pb.Entry{Name: name, Ino: occupant.Ino, Type: occupant.Type})
+		c.addName(h, string(name), &pb.Entry{Name: name, Ino: occupant.Ino, Type: occupant.Type, Tag: occupant.Tag})
 	} else if listed, known := h.listedEntry(string(name)); listed != nil || !known {
 		c.addName(h, string(name), nil)
 	}

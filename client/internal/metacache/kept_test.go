@@ -69,7 +69,7 @@ func TestOwnChangesJoinAPartOfAListing(t *testing.T) {
 	r.begin("z", true)()
 	r.begin("d", false)()
 	r.expectListing(t, "ab more=true known=true")
-	if _, _, known := r.Name(r.dir, "m"); known {
+	if _, _, _, known := r.Name(r.dir, "m"); known {
 		t.Error("a name beyond the page is known")
 	}
 	r.addPage("b", false, "m", "z")

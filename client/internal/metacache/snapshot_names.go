@@ -1,6 +1,7 @@
 package metacache
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -22,6 +23,7 @@ type SnapshotName struct {
 	Sequence uint64
 	Dir      uint64 // On which it was taken,
 	Own      string // and its name there.
+	DirTag   uint64 // Of the directory whose .snap has the name, or 0.
 	Position uint64 // The client's, when it last asked for the name.
 	Token    uint64 // Names this reader's promises. The cache draws it.
 
@@ -40,7 +42,7 @@ func (c *Cache) SnapshotName(dir uint64, name string) *SnapshotName {
 func (c *Cache) NoteSnapshotName(dir uint64, name string, found SnapshotName) {
 	known := c.SnapshotName(dir, name)
 	if known != nil && known.Sequence == found.Sequence {
-		known.Position = found.Position
+		known.Position, known.DirTag = found.Position, cmp.Or(found.DirTag, known.DirTag)
 		return
 	}
 	if len(c.snapshotNames) >= maxSnapshotNames {

@@ -48,6 +48,11 @@ func (c *Cache) AnsweredSince(shard realm.Shard, tick uint64) bool {
 	return c.term(shard).answered > tick
 }
 
+// HasConfirmed is AnsweredSince for the leader that has sent some news.
+func (c *Cache) HasConfirmed(shard realm.Shard, news *pb.Leases, tick uint64) bool {
+	return c.term(shard).compare(news) == 0 && c.AnsweredSince(shard, tick)
+}
+
 // NoteFilled follows an answer that has brought records.
 func (c *Cache) NoteFilled(shard realm.Shard, tick uint64) { c.term(shard).filled = tick }
 

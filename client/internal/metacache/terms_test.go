@@ -66,7 +66,7 @@ func TestWhatTheCacheMayUse(t *testing.T) {
 	} {
 		c := New(1<<20, time.Hour)
 		test.events(c)
-		_, source, known := c.Name(root, "name")
+		_, _, source, known := c.Name(root, "name")
 		if usable := known && c.RanSince(source.Source, time.Now()); usable != test.usable {
 			t.Errorf("after %s, usable is %v", name, usable)
 		}

@@ -43,11 +43,17 @@ func NewDelta(size uint64) *Delta {
 	return &Delta{Before: size, Kept: size, Size: size, Patches: map[uint64]*Patch{}, Cost: extentCost}
 }
 
-// Copy returns a lasting copy of a few bytes. Successive copies adjoin, so that
-// a stream of small writes makes few extents.
-func (d *Delta) Copy(data []byte) []byte {
+// Copy returns a lasting copy of a few bytes. Successive copies adjoin, so that a stream of small writes makes few
+// extents. A large delta first asks prepared for an empty slice with so much room, which may give nil.
+func (d *Delta) Copy(data []byte, prepared func(size int) []byte) []byte {
 	if len(data) > cap(d.arena)-len(d.arena) {
-		d.arena = make([]byte, 0, max(len(data), min(2*cap(d.arena), maxArena)))
+		size := max(len(data), min(2*cap(d.arena), maxArena))
+		if d.arena = nil; size == maxArena && d.Cost >= realm.ObjectSize {
+			d.arena = prepared(size)
+		}
+		if d.arena == nil {
+			d.arena = make([]byte, 0, size)
+		}
 	}
 	d.arena = append(d.arena, data...)
 	return d.arena[len(d.arena)-len(data):]

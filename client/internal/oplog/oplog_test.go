@@ -31,7 +31,7 @@ func TestViewsOfDeltasMatchAPlainBuffer(t *testing.T) {
 				clear(want[at : objects*half])
 			default:
 				data := bytes.Repeat([]byte{byte(step + 1)}, 1+random.IntN(min(12, 2*half-at)))
-				d.Write(start+uint64(at), d.Copy(data))
+				d.Write(start+uint64(at), d.Copy(data, unprepared))
 				copy(want[at:], data)
 			}
 			var got []byte
@@ -54,10 +54,12 @@ func TestViewsOfDeltasMatchAPlainBuffer(t *testing.T) {
 	}
 }
 
+func unprepared(int) []byte { return nil }
+
 func TestAStreamOfSmallWritesMakesFewExtents(t *testing.T) {
 	d := NewDelta(0)
 	for d.Size < realm.ObjectSize {
-		d.Write(d.Size, d.Copy(make([]byte, 64)))
+		d.Write(d.Size, d.Copy(make([]byte, 64), unprepared))
 	}
 	if patch := d.Patches[0]; !patch.Ripe() || len(patch.All) > 20 {
 		t.Errorf("ripe: %v, with %d extents", patch.Ripe(), len(patch.All))

@@ -71,8 +71,9 @@ type File struct {
 
 // Plan is a read as of one moment. Carrying it out needs no more metadata.
 type Plan struct {
-	Dir    uint64 // See Config.Count.
-	Length int    // How many bytes the read gives.
+	Dir    uint64  // See Config.Count.
+	Length int     // How many bytes the read gives.
+	Source *Source // May be nil.
 
 	parts  []part
 	stream bool

@@ -19,6 +19,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
 // Config says where a Reader finds data, and where it keeps it.
@@ -144,15 +145,17 @@ func await(ctx context.Context, piece *cachedRange) error {
 	}
 }
 
-// VersionKey names a version in a map.
+// VersionKey names a version in a map. The stores end a version where its permit does, and a snapshot may show more
+// of it than the live file. So each permitted length counts as a version of its own.
 type VersionKey struct {
 	session, number uint64
 	digest          realm.Digest
+	permitted       uint32
 }
 
 // KeyOf returns the key of a version.
 func KeyOf(v *pb.Version) VersionKey {
-	return VersionKey{v.GetSession(), v.GetNumber(), wire.DigestOf(v)}
+	return VersionKey{v.GetSession(), v.GetNumber(), wire.DigestOf(v), warrant.PermittedLength(v)}
 }
 
 // rangeKey names a range of a version.
@@ -201,6 +204,10 @@ func (r *Reader) countBlocks(object *pb.Object, first, to int) (count int) {
 // come to wait for it too, so the fetch outlives its caller.
 func (r *Reader) fetch(plan *Plan, object *pb.Object, offset, length int) *cachedRange {
 	piece, isNew := r.memory.Claim(rangeKey{KeyOf(object.Version), offset, length})
+	if plan.Source != nil {
+		plan.Source.isUsed.Store(true)
+		piece.Note.Store(plan.Source)
+	}
 	if !isNew {
 		r.hits.Add(1)
 		return piece
@@ -237,6 +244,7 @@ func (r *Reader) load(dir uint64, object *pb.Object, offset, length int) ([]byte
 		Cluster: r.config.Cluster(), Era: r.config.Era(), Session: v.GetSession(), Number: v.GetNumber(), Digest: wire.DigestOf(v),
 		Offset: uint32(offset), Length: uint32(length),
 	}
+	key.Digest.Low ^= uint64(realm.ObjectSize - warrant.PermittedLength(v)) // As in VersionKey. It changes nothing for a whole version.
 	data, found := disk.Get(r.ctx, key)
 	if found && len(data) >= least {
 		return data, nil

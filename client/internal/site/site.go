@@ -36,6 +36,8 @@ var errDamaged = errors.New("the bytes do not match their length or their checks
 
 var errUnattested = errors.New("no store has attested to the bytes that it sent: it must be upgraded, or is not to be trusted")
 
+var errFalseBlob = errors.New("it has sent metadata that no shard has made, and is not to be trusted")
+
 // Caches is safe for concurrent use. It may be empty.
 type Caches struct {
 	ReadBytes atomic.Uint64
@@ -84,7 +86,7 @@ func (s *Caches) Watch(ctx context.Context) {
 
 func (s *Caches) watch(ctx context.Context, c *cache) {
 	works := func() bool {
-		_, err := s.call(ctx, c, &pb.ReadCachedRequest{}, 0)
+		_, err := s.callForRange(ctx, c, &pb.ReadCachedRequest{}, 0)
 		return err == nil
 	}
 	for works(); ; {
@@ -120,11 +122,11 @@ func (s *Caches) Read(ctx context.Context, version *pb.Version, offset, length, 
 	if least < length {
 		request.Size = uint32(offset + least)
 	}
-	for _, c := range s.ranked(version) {
+	for _, c := range s.ranked(nameOf(version)) {
 		if c.down.Load() {
 			continue
 		}
-		if data, err := s.call(ctx, c, request, offset-from+least); err == nil || !isCachesFault(ctx, err) {
+		if data, err := s.callForRange(ctx, c, request, offset-from+least); err == nil || !isCachesFault(ctx, err) {
 			data = data[min(offset-from, len(data)):min(offset-from+length, len(data))]
 			s.ReadBytes.Add(uint64(len(data)))
 			return data, err == nil
@@ -135,17 +137,43 @@ func (s *Caches) Read(ctx context.Context, version *pb.Version, offset, length, 
 }
 
 // Warm returns once an object is on the disk of the cache that readers ask first. There must be a cache.
+// It passes over an object that a cache cannot serve to this client, since the permit covers only part of the version.
 func (s *Caches) Warm(ctx context.Context, object *pb.Object) error {
-	c := s.ranked(object.Version)[0]
-	if _, err := s.call(ctx, c, &pb.ReadCachedRequest{Version: object.Version, Size: object.Length, Warm: true, Attested: s.key.Load() != nil}, 0); err != nil {
+	c := s.ranked(nameOf(object.Version))[0]
+	if _, err := s.callForRange(ctx, c, &pb.ReadCachedRequest{Version: object.Version, Size: object.Length, Warm: true, Attested: s.key.Load() != nil}, 0); err != nil && !wire.IsCutOff(err) {
 		return fmt.Errorf("%s: %w", c.address, err)
 	}
 	return nil
 }
 
+// ReadBlob returns a blob or a pointer that has passed a check. If it does not, the caller must ask the stores.
+func (s *Caches) ReadBlob(ctx context.Context, request *pb.BlobRequest, isTrue func([]byte) bool) (data []byte, ok bool) {
+	if len(s.all) == 0 {
+		return nil, false
+	}
+	check := func(_ *pb.ReadCachedReply, data []byte) error {
+		if !isTrue(data) {
+			return errFalseBlob
+		}
+		return nil
+	}
+	for _, c := range s.ranked(warrant.NameOf(request).Number()) {
+		if c.down.Load() {
+			continue
+		}
+		if data, err := s.call(ctx, c, &pb.ReadCachedRequest{Blob: request}, check); err == nil || !isCachesFault(ctx, err) {
+			return data, err == nil
+		}
+	}
+	return nil, false
+}
+
+func nameOf(version *pb.Version) uint64 {
+	return rand.NewPCG(version.GetSession(), version.GetNumber()).Uint64()
+}
+
 // ranked is rendezvous hashing: adding or losing a cache moves only its own share of the versions.
-func (s *Caches) ranked(version *pb.Version) []*cache {
-	name := rand.NewPCG(version.GetSession(), version.GetNumber()).Uint64()
+func (s *Caches) ranked(name uint64) []*cache {
 	return slices.SortedFunc(slices.Values(s.all), func(a, b *cache) int {
 		return cmp.Compare(rand.NewPCG(a.seed, name).Uint64(), rand.NewPCG(b.seed, name).Uint64())
 	})
@@ -156,8 +184,20 @@ func isCachesFault(ctx context.Context, err error) bool {
 	return ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) && !wire.Is(err, pb.Failure_REFUSED)
 }
 
+func (s *Caches) callForRange(ctx context.Context, c *cache, request *pb.ReadCachedRequest, least int) ([]byte, error) {
+	return s.call(ctx, c, request, func(reply *pb.ReadCachedReply, data []byte) error {
+		if len(data) < least || len(data) > int(request.Length) || !slices.Equal(wire.Checksums(data), reply.Checksums) {
+			return errDamaged
+		}
+		if request.Attested && !request.Warm && !s.key.Load().Attests(reply.Attestation, request.Version, int(request.Offset), int(request.Length), data) {
+			return errUnattested
+		}
+		return nil
+	})
+}
+
 // call asks a cache again and again, for as long as it is working on the answer or has no room for the call.
-func (s *Caches) call(ctx context.Context, c *cache, request *pb.ReadCachedRequest, least int) ([]byte, error) {
+func (s *Caches) call(ctx context.Context, c *cache, request *pb.ReadCachedRequest, check func(*pb.ReadCachedReply, []byte) error) ([]byte, error) {
 	began := time.Now()
 	for backoff := (wire.Backoff{}); ; {
 		asking, cancel := wire.WithSilenceLimit(ctx, silenceLimit)
@@ -166,11 +206,8 @@ func (s *Caches) call(ctx context.Context, c *cache, request *pb.ReadCachedReque
 		if reply.GetPending() || errors.Is(err, wire.ErrOverloaded) && backoff.Wait(ctx) == nil {
 			continue
 		}
-		if err == nil && (len(data) < least || len(data) > int(request.Length) || !slices.Equal(wire.Checksums(data), reply.Checksums)) {
-			err = errDamaged
-		}
-		if err == nil && request.Attested && !request.Warm && !s.key.Load().Attests(reply.Attestation, request.Version, int(request.Offset), int(request.Length), data) {
-			err = errUnattested
+		if err == nil {
+			err = check(reply, data)
 		}
 		if err == nil {
 			return data, nil

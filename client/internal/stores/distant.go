@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -16,8 +15,6 @@ import (
 const (
 	distantForwardAbove = 4 << 10
 	distantFavourites   = 4
-	// dialAheadEvery is well within the time after which an idle connection is closed.
-	dialAheadEvery = 20 * time.Second
 )
 
 func (p *Pool) isDistant() bool { return p.heedsLink && p.node.IsDistant() }
@@ -33,29 +30,4 @@ func (p *Pool) distantForwarder(candidates []*pb.Store, awaited bool) *pb.Store 
 		return candidates[rand.IntN(len(candidates))]
 	}
 	return slices.MinFunc(candidates, func(a, b *pb.Store) int { return cmp.Compare(p.scatter(uint64(a.Id)), p.scatter(uint64(b.Id))) })
-}
-
-// DialAhead has a distant client connect to the stores of its next writes. It does not wait.
-func (p *Pool) DialAhead() {
-	if !p.isDistant() {
-		return
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	v, now := p.current.Load(), time.Now()
-	if now.Sub(p.dialled) < dialAheadEvery {
-		return
-	}
-	p.dialled = now
-	groups, _ := p.favouriteGroups(v, now)
-	var members []uint32
-	for _, group := range groups {
-		members = append(members, group.Members...)
-	}
-	slices.Sort(members)
-	for _, id := range slices.Compact(members) {
-		if store := v.Store(id); store != nil {
-			p.calls.Go(func() { p.ping(p.ctx, store, probeLimit) })
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package stores
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 //
 // So a client whose writes get stuck in several groups assumes an overload. It then waits longer for each
 // write, keeps to the groups that it has been using, and tries another only now and then.
-// journal/bug-overloaded-stores-never-recover.md has the measurements.
+// Its writes may all be in one group (spread.go). So the first to get stuck there moves alone, as a scout, and the others
+// follow when that has ended.
+// journal/fixed/bug-overloaded-stores-never-recover.md has the measurements.
 
 const (
 	// Writes that get stuck in overloadGroups groups, with less than overloadMemory between them, mean an overload.
@@ -24,14 +27,18 @@ const (
 	// The time between new groups begins at firstNewGroupGap, and doubles up to maxNewGroupGap.
 	firstNewGroupGap = time.Second
 	maxNewGroupGap   = 20 * time.Second
+	// A write waits for a scout until it has had scoutPatience times its patience, which lets the scout get stuck twice.
+	scoutPatience = 8
+	scoutPoll     = 5 * time.Millisecond
 	// maxUsedGroups bounds the groups that are remembered as used.
 	maxUsedGroups = 2 * favourites
 )
 
-// strain is what a client has seen of overload. Pool.mu guards it, and the zero value is ready.
+// strain is what a client has seen of overload. Pool.mu guards it.
 type strain struct {
 	stuck     map[uint32]bool // The groups in which writes have been stuck, up to overloadGroups.
 	lastStuck time.Time
+	scouts    map[uint32]*Write // By the group that each has left.
 
 	used    []uint32 // The groups that have been chosen, the latest last.
 	gap     time.Duration
@@ -70,6 +77,30 @@ func (p *Pool) morePatience(waited time.Duration) time.Duration {
 		return 0
 	}
 	return overloadPatience - waited
+}
+
+// awaitsScout is for a write that has run out of patience. If it reports false, the write moves, perhaps as a scout.
+func (s *sending) awaitsScout(patience time.Duration) bool {
+	p, group := s.pool, s.request.Version.Group
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch scout := p.strain.scouts[group]; {
+	case s.mayScout == nil || !p.current.Load().manyStores():
+		return false
+	case scout != nil:
+		s.awaitedScout = true
+		return time.Since(s.started) < scoutPatience*patience
+	case !s.awaitedScout:
+		p.strain.scouts[group] = s.mayScout
+	}
+	return false
+}
+
+// endScouting follows the last attempt at a write.
+func (p *Pool) endScouting(w *Write) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.strain.scouts, func(_ uint32, scout *Write) bool { return scout == w })
 }
 
 // restrain returns the wanted group, unless that is a new one and it is too soon for that. It needs Pool.mu.

@@ -165,7 +165,7 @@ func (p *Pool) readFromProxy(ctx context.Context, v *view, request *pb.ReadReque
 	defer cancel()
 	request.MapPosition = uint64(v.Position)
 	data, err := p.ask(ctx, proxy, request, least)
-	if err != nil {
+	if err != nil && !wire.IsCutOff(err) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.proxyChoice, p.proxyFailed, p.formerProxy = max(p.proxyChoice, choice+1), time.Now(), proxy.Id

@@ -145,7 +145,7 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 					p.mislabelledLike(version).Store(version)
 				}
 				return a.data, nil
-			case errors.Is(a.err, errRedirected):
+			case errors.Is(a.err, errRedirected), wire.IsCutOff(a.err):
 				return nil, a.err
 			case !wire.Is(a.err, pb.Failure_LACKS):
 				if failure = a.err; hope > 0 && ctx.Err() != nil && !v.Store(a.store).GetDown() {
@@ -206,7 +206,7 @@ func (r *round) readFrom(ctx context.Context, from source) (data []byte, err err
 	}
 	// The failure of a decoder is mostly that of other stores, and must not turn writes away from it.
 	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) && !from.decodes {
-		r.judge(from.store, err == nil || errors.Is(err, errRedirected))
+		r.judge(from.store, err == nil || errors.Is(err, errRedirected) || wire.IsCutOff(err))
 	}
 	return data, err
 }

@@ -59,7 +59,8 @@ func (p *Pool) roomiest(v *view) []*pb.Group {
 	defer p.mu.Unlock()
 	var by [healthy + 1][]*pb.Group
 	now := time.Now()
-	for _, group := range v.ranked {
+	for i := range v.ranked {
+		group := v.ranked[(p.spread.first+i)%len(v.ranked)] // The client has connections to its favourites.
 		fit := p.fitness(v, group, now)
 		by[fit] = append(by[fit], group)
 	}

@@ -70,14 +70,15 @@ func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (el
 	}
 	began := t.beginReading(ctx)
 	t.prefetch(ctx, at)
-	var ino uint64
+	var ino, tag uint64
 	found, err := t.consult(ctx, began, func() (from metacache.Origin, known bool) {
-		ino, from, known = t.cache.Name(at.Dir, at.Name)
-		return from, known
+		ino, tag, from, known = t.cache.Name(at.Dir, at.Name)
+		return from, known && t.cache.HasDir(at.Dir, want.dirTag)
 	})
 	if !found {
 		return 0, err != nil, err
 	}
+	want.noteEntry(foundName{tag: tag, isCached: true})
 	if err := t.noteName(at, ino, began.Stamp); err != nil {
 		return 0, true, err
 	}
@@ -98,7 +99,7 @@ func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (el
 
 // prefetch fetches the next page of a directory in which names keep being missed.
 func (t *Tree[I]) prefetch(ctx context.Context, at Name) {
-	if _, _, known := t.cache.Name(at.Dir, at.Name); known {
+	if _, _, _, known := t.cache.Name(at.Dir, at.Name); known || t.sparesPage(at.Dir) {
 		return
 	}
 	after, worthAPage := t.cache.NextPage(at.Dir, at.Name)

@@ -24,7 +24,12 @@ func (t *Tree[I]) BeginCommit(header *pb.Header, steps []*pb.Step) EndChange {
 	t.cache.NoteCommit(len(steps))
 	broken := t.leasesBrokenBy(steps)
 	keepable, changed := t.keepable(steps, append(t.coversOfReleases(steps), broken...))
-	return t.beginChange(header, broken, t.keep(header, keepable, steps, changed))
+	end := t.beginChange(header, broken, t.keep(header, keepable, steps, changed))
+	t.ownNames.note(steps, 1, t.tick())
+	return func(outcomes []*pb.Outcome, err error) {
+		t.ownNames.note(steps, -1, t.tick())
+		end(outcomes, err)
+	}
 }
 
 func (t *Tree[I]) keep(header *pb.Header, leases []wire.ReadLease, steps []*pb.Step, changed []uint64) *metacache.Kept {

@@ -37,6 +37,18 @@ func (t *Tree[I]) BeginWalk(at ID) Walk {
 	return walk
 }
 
+// Branch returns a walk that must be as fresh as this one, and goes its own way.
+func (w *Walk) Branch() Walk { return Walk{since: w.since, ahead: slices.Clone(w.ahead)} }
+
+// Expect says that the walk will read some inodes, so that its first renewal goes to all their shards.
+func (w *Walk) Expect(inos ...uint64) {
+	for _, ino := range inos {
+		if shard := realm.Ino(ino).Shard(); !slices.Contains(w.ahead, shard) {
+			w.ahead = append(w.ahead, shard)
+		}
+	}
+}
+
 // noteCrossing follows a walk's use of a shard's leases. The walk may be nil.
 func (t *Tree[I]) noteCrossing(walk *Walk, shard realm.Shard) {
 	if walk == nil || walk.origin.Ino == 0 || shard == metacache.Forever || shard == walk.origin.Shard() || shard == walk.shard {

@@ -22,7 +22,9 @@ type Intent[I HostInode] struct {
 	// Use, if set, is given the inode under the lock, while it is still pinned.
 	Use func(I)
 
-	start uint64
+	start  uint64
+	dirTag uint64     // See LookupMeant,
+	entry  *foundName // which sets both.
 }
 
 // Stat finds the latest state of an inode.
@@ -32,7 +34,11 @@ func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
 		return err
 	}
 	listings := id.IsDir() && !want.Uncached && t.cache.WantsListing(id)
-	reply, q, err := t.host.Stat(ctx, id, want.Pin, func(h *pb.Header) *pb.StatRequest {
+	ask := t.host.Stat
+	if want.Uncached && id.Snapshot != 0 {
+		ask = t.host.StatAfresh
+	}
+	reply, q, err := ask(ctx, id, want.Pin, func(h *pb.Header) *pb.StatRequest {
 		return &pb.StatRequest{Header: h, Snapshot: id.Snapshot, Ino: id.Ino, FirstObject: want.start, Objects: want.Objects, Listings: listings}
 	})
 	if err != nil {
@@ -93,7 +99,7 @@ func (t *Tree[I]) learn(ctx context.Context, near ID, record *pb.Inode, sent Sta
 		if t.Absorb(n, record, sent) {
 			break
 		}
-		if err = CheckTag(n, record); err == nil {
+		if err = t.CheckTag(n, record); err == nil {
 			err = t.host.Await(ctx, n.Changed())
 		}
 	}
@@ -102,7 +108,7 @@ func (t *Tree[I]) learn(ctx context.Context, near ID, record *pb.Inode, sent Sta
 
 // Lookup finds what a name in an ordinary directory leads to now. The intent must have a Use.
 func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
-	t.loadSubtree(ctx, at.Dir)
+	t.loadSubtree(ctx, at.Dir, false)
 	var backoff wire.Backoff
 	for {
 		elsewhere, done, err := t.lookupCached(ctx, at, want)
@@ -114,7 +120,7 @@ func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
 		}
 		// If the inode is gone by now, the name may well lead to its replacement.
 		err = t.Stat(ctx, at.Dir.Beside(elsewhere), want)
-		if !errors.Is(err, syscall.ESTALE) || errors.Is(err, errReused) || at.Dir.Snapshot != 0 {
+		if !errors.Is(err, syscall.ESTALE) || errors.Is(err, ErrReused) || at.Dir.Snapshot != 0 {
 			return err
 		}
 		if err := t.host.Pause(ctx, backoff.Wait); err != nil {
@@ -126,29 +132,49 @@ func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
 
 // lookupAtShard delivers the inode too, or else returns its number because it lives on another shard.
 func (t *Tree[I]) lookupAtShard(ctx context.Context, at Name, want Intent[I]) (elsewhere uint64, err error) {
-	listings := !want.Uncached && t.cache.WantsListing(at.Dir)
+	if done, err := t.lookupEarly(ctx, at, want); done {
+		return 0, err
+	}
 	// A walk that may use the cache of a shard has heard from its leader, which is as good as a term.
-	began := t.beginReading(ctx)
-	hasHeard := began.walk != nil && !want.Uncached && t.mayUse(began, at.Dir.Shard())
-	reply, q, err := t.host.Lookup(ctx, at.Dir, want.Pin, func(h *pb.Header) *pb.LookupRequest {
-		if began.walk != nil && h.Leases != nil {
-			h.Leases.InTerm = hasHeard
-		}
-		place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
-		return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: place, Objects: want.Objects, Listings: listings}
-	})
+	var hasHeard *bool
+	if began := t.beginReading(ctx); began.walk != nil {
+		hasHeard = new(!want.Uncached && t.mayUse(began, at.Dir.Shard()))
+	}
+	reply, q, err := t.fetchName(ctx, at, want, hasHeard)
 	if err != nil {
 		return 0, err
 	}
 	defer t.host.Finish(q)
+	return t.deliverName(ctx, at, want, reply, q)
+}
+
+// fetchName asks a shard about a name, and caches what it may. If inTerm is set, it overrules the claim's.
+func (t *Tree[I]) fetchName(ctx context.Context, at Name, want Intent[I], inTerm *bool) (*pb.LookupReply, Query, error) {
+	listings := !want.Uncached && t.cache.WantsListing(at.Dir)
+	reply, q, err := t.host.Lookup(ctx, at.Dir, want.Pin, func(h *pb.Header) *pb.LookupRequest {
+		if inTerm != nil && h.Leases != nil {
+			h.Leases.InTerm = *inTerm
+		}
+		place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
+		return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: place, DirTag: want.dirTag, Objects: want.Objects, Listings: listings}
+	})
+	if err != nil {
+		return nil, q, err
+	}
 	answer := t.accept(ctx, q, reply.Leases)
 	answer.Listings(reply.Listings)
-	answer.Name(at.Dir.Ino, at.Name, reply.Entry)
 	answer.File(metacache.File{Inode: reply.Dir})
+	answer.Name(at.Dir.Ino, at.Name, reply.Entry)
 	answer.File(metacache.File{Inode: reply.Inode, Objects: reply.Objects, Mapped: reply.Mapped})
+	return reply, q, nil
+}
+
+// deliverName returns what lookupAtShard does.
+func (t *Tree[I]) deliverName(ctx context.Context, at Name, want Intent[I], reply *pb.LookupReply, q Query) (elsewhere uint64, _ error) {
 	if reply.Dir != nil {
 		t.Absorb(t.Inode(at.Dir), reply.Dir, q.Stamp)
 	}
+	want.noteEntry(foundName{tag: reply.Entry.GetTag()})
 	if err := t.noteName(at, reply.Entry.GetIno(), q.Stamp); err != nil || reply.Inode == nil {
 		return reply.Entry.GetIno(), err
 	}
@@ -168,7 +194,7 @@ func (t *Tree[I]) noteName(at Name, ino uint64, sent Stamp) error {
 // List returns the latest page of a directory that follows a name, which the caller must not change.
 // It shows the directory to useDir. If useEntry is set, it shows that the entries' inodes that came along.
 func (t *Tree[I]) List(ctx context.Context, dir ID, after string, limit int, useDir, useEntry func(I)) (*pb.ListReply, error) {
-	t.loadSubtree(ctx, dir)
+	t.loadSubtree(ctx, dir, true)
 	inodes := useEntry != nil
 	page, sent, err := t.listCached(ctx, dir, after, limit, inodes)
 	if page == nil && err == nil {

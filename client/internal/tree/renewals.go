@@ -27,7 +27,13 @@ func (t *Tree[I]) renew(ctx context.Context, shard realm.Shard, walk *Walk) erro
 		t.sendRenewals(t.newRenewals(0, shard))
 	} else {
 		since = walk.since
-		begun := t.newRenewals(since, append([]realm.Shard{shard}, walk.ahead...)...)
+		shards := []realm.Shard{shard}
+		for _, other := range walk.ahead {
+			if !t.cache.AnsweredSince(other, since) { // A branch of the walk may have asked it.
+				shards = append(shards, other)
+			}
+		}
+		begun := t.newRenewals(since, shards...)
 		walk.ahead = nil
 		if t.sendRenewals(t.renewAtOnce(ctx, begun)); t.cache.AnsweredSince(shard, since) {
 			return nil

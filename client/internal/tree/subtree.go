@@ -23,6 +23,9 @@ const (
 	cacheBytesPerEntry = 4 << 10
 	// maxSubtreeSizes bounds the snapshots for which the size of the last fetch is remembered.
 	maxSubtreeSizes = 256
+	// cheapMissesPerPage is how many names are looked up one by one, where that is cheap, before a large directory's next page
+	// is fetched. A page costs the shard and the client as much time as about forty of them, and lets files be read ahead.
+	cheapMissesPerPage = 16
 	// subtreePatience ends a fetch from a silent shard, for which there may be no reader any more.
 	subtreePatience = 2 * wire.LongPoll
 )
@@ -47,25 +50,38 @@ func (s *subtrees) nextSize(snapshot uint64, least int) int {
 }
 
 // loadSubtree fetches a directory and what is below it, if it lies in a snapshot and none of it is cached.
-func (t *Tree[I]) loadSubtree(ctx context.Context, dir ID) {
-	if t.beginSubtree(dir, firstSubtree) {
+// A large directory is left out if the reader wants only one name, and that is cheap to look up.
+func (t *Tree[I]) loadSubtree(ctx context.Context, dir ID, wantsAll bool) {
+	if t.beginSubtree(dir, firstSubtree, wantsAll) {
 		t.awaitSubtree(ctx, dir)
 	}
 }
 
 // ExpectReads is loadSubtree without the wait, for a directory in which a task is about to read many files.
-func (t *Tree[I]) ExpectReads(dir ID) { t.beginSubtree(dir, maxSubtree) }
+func (t *Tree[I]) ExpectReads(dir ID) { t.beginSubtree(dir, maxSubtree, false) }
+
+// ExpectTasks gives all of a snapshot's fetches the largest size, so that other clients' tasks ask the same questions.
+func (t *Tree[I]) ExpectTasks(snapshot uint64) { t.subtrees.nextSize(snapshot, maxSubtree) }
 
 // beginSubtree asks for at least so many entries, and reports whether there is anything to wait for.
-func (t *Tree[I]) beginSubtree(dir ID, least int) bool {
+func (t *Tree[I]) beginSubtree(dir ID, least int, wantsAll bool) bool {
 	if dir.Snapshot == 0 || !t.cache.WantsListing(dir) {
+		return false
+	}
+	needed := wantsAll || !t.host.LooksUpCheaply(dir)
+	if !needed && t.cache.IsLarge(dir) {
 		return false
 	}
 	if t.subtrees.pending[dir] == nil {
 		entries := min(t.subtrees.nextSize(dir.Snapshot, least), int(t.config.CacheBytes/cacheBytesPerEntry))
-		t.fetchSubtrees([]ID{dir}, entries, true)
+		t.fetchSubtrees([]ID{dir}, entries, needed)
 	}
 	return true
+}
+
+// sparesPage reports whether one more name in a directory of a snapshot should be looked up by itself.
+func (t *Tree[I]) sparesPage(dir ID) bool {
+	return dir.Snapshot != 0 && t.cache.Misses(dir) < cheapMissesPerPage && t.host.LooksUpCheaply(dir)
 }
 
 // awaitSubtree waits for the call that is bringing an inode, if there is one.
@@ -102,6 +118,7 @@ func (t *Tree[I]) fetchSubtrees(ids []ID, entries int, needed bool) {
 		answer := t.acceptLeases(q, nil)
 		answer.Inodes(reply.Asked)
 		answer.Listings(reply.Listings)
+		answer.Large(reply.Large)
 		t.fetchFromOtherShards(ids[0], reply.Listings, entries-len(ids))
 	})
 }

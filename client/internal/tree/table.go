@@ -97,7 +97,7 @@ func (t *Table[I]) Absorb(inode I, record *pb.Inode, sent Stamp) bool {
 	switch known := n.record; {
 	case sent.Era < n.era:
 		return true
-	case CheckTag(inode, record) != nil:
+	case t.CheckTag(inode, record) != nil:
 		t.Doubt(inode)
 		return false
 	case known == nil || reused || sent.Era > n.era || record.Generation > known.Generation:

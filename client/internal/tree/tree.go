@@ -27,10 +27,15 @@ type Host interface {
 	Lookup(ctx context.Context, dir ID, pin bool, build func(*pb.Header) *pb.LookupRequest) (*pb.LookupReply, Query, error)
 	List(ctx context.Context, dir ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, Query, error)
 	Subtree(ctx context.Context, first ID, build func(*pb.Header) *pb.SubtreeRequest) (*pb.SubtreeReply, Query, error)
+	// StatAfresh is Stat that the shard itself must answer. For the others, that holds only in the live tree.
+	StatAfresh(ctx context.Context, id ID, pin bool, build func(*pb.Header) *pb.StatRequest) (*pb.StatReply, Query, error)
 	Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, Query, error)
 	Finish(Query)
 	// RenewAtOnce renews leases that have no term at those shards that answer promptly, and calls a function for each.
 	RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed func(*pb.Leases, Query))
+
+	// LooksUpCheaply reports whether a lookup in a directory of a snapshot is quick, and spares the shard if other clients have made it.
+	LooksUpCheaply(dir ID) bool
 
 	// Await waits until a channel is closed.
 	Await(ctx context.Context, event <-chan struct{}) error
@@ -61,6 +66,11 @@ type Tree[I HostInode] struct {
 	renewals  map[realm.Shard][]*renewal // Under way, oldest first.
 	crossings map[ID][]crossing
 	refused   map[realm.Shard]time.Time // When each last refused a term.
+	early     int                       // How many early lookups are under way.
+	ownNames  ownNames
+
+	// EarlyLookups counts those that have been sent beside a renewal.
+	EarlyLookups uint64
 }
 
 // New returns an empty Tree.

@@ -24,6 +24,9 @@ type Walk struct {
 	origin ID            // Where it began.
 	ahead  []realm.Shard // Its first renewal goes to these too (crossings.go).
 
+	forecast *Forecast    // It may be nil (early.go).
+	previous *earlyLookup // The answer that the previous read has used, if that was early.
+
 	// SkipsTimes lets the next reads give old times and link counts of directories.
 	SkipsTimes bool
 }
@@ -33,6 +36,12 @@ type walkKey struct{}
 // Context returns a context whose reads belong to the walk.
 func (w *Walk) Context(ctx context.Context) context.Context {
 	return context.WithValue(ctx, walkKey{}, w)
+}
+
+// WalkIn returns the walk to which a context's reads belong, or nil.
+func WalkIn(ctx context.Context) *Walk {
+	walk, _ := ctx.Value(walkKey{}).(*Walk)
+	return walk
 }
 
 // reading says how fresh one read must be.
@@ -51,7 +60,7 @@ func (t *Tree[I]) beginReading(ctx context.Context) reading {
 
 // walkOf gives a read that is part of no walk one of its own, or nil if it may go by a term.
 func (t *Tree[I]) walkOf(ctx context.Context) *Walk {
-	if walk, found := ctx.Value(walkKey{}).(*Walk); found {
+	if walk := WalkIn(ctx); walk != nil {
 		return walk
 	} else if t.config.Term > 0 {
 		return nil
@@ -82,7 +91,7 @@ func (t *Tree[I]) noteUse(r reading, from metacache.Origin) {
 // noteStep follows a walk's use of a record, which a source may have given as late as at a tick. The walk may be nil.
 func (w *Walk) noteStep(source metacache.Source, tick uint64) {
 	if w != nil && source != metacache.Forever {
-		w.since, w.shard, w.found = max(w.since, tick), source, ID{}
+		w.since, w.shard, w.found, w.previous = max(w.since, tick), source, ID{}, nil
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -96,7 +98,11 @@ func (l *Log) takeOut(w *splitWrite, author Handle, old *Change) *Change {
 		Mtime: old.Mtime, Written: old.Written - w.before.written, span: old.span, began: old.began, jobs: map[uint64]*Job{},
 	}
 	ch.DropPrivileges(old.Drop)
-	ch.Renews = old.Renews
+	ch.Renews, ch.Stamp = old.Renews, old.Stamp
+	if old.Stamp.GetTake() != 0 { // Without the write, it may have bytes of others again.
+		old.Stamp = proto.CloneOf(old.Stamp)
+		old.Stamp.ForeignFrom, old.Stamp.ForeignTo = 0, w.before.size
+	}
 	ch.GapEnd, old.GapEnd = old.GapEnd, min(old.GapEnd, w.before.size)
 	for index := w.start / realm.ObjectSize; index*realm.ObjectSize < w.next; index++ {
 		patch, from, to := old.Patches[index], oplog.Share(w.start, index), oplog.Share(w.next, index)

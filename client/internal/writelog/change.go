@@ -50,6 +50,14 @@ func Size(inode Inode) uint64 {
 	return inode.Record().Size
 }
 
+// LatestStamp returns a file's stamp with its uncommitted changes.
+func LatestStamp(inode Inode) *pb.Stamp {
+	if changes := *inode.Uncommitted(); len(changes) > 0 {
+		return changes.last().Stamp
+	}
+	return inode.Record().GetStamp()
+}
+
 // Change is what one stretch did to one file, and how far staging that has got.
 // The host may read its exported fields.
 type Change struct {
@@ -61,14 +69,14 @@ type Change struct {
 	Drop    *pb.DropPrivileges // Nil if all its writers may keep the file's privileges.
 	// GapEnd is the host's to raise. See pb.FileChange.
 	GapEnd uint64
-	// Rewrites and Renews are the host's to set. See pb.FileChange, whose keeps_abandoned is the opposite of Renews.
-	Rewrites, Renews bool
-	// Reach is the host's to raise, to that of its furthest edit.
-	Reach Reach
+	// Rewrites, Restarts and Renews are the host's to set. See pb.FileChange, whose keeps_abandoned is the opposite of Renews.
+	Rewrites, Restarts, Renews bool
 	// MorePatches is the host's to count. See pb.FileChange.
 	MorePatches int32
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
+	// Stamp is the host's to replace, with each edit. It is nil in a cluster that stores none.
+	Stamp *pb.Stamp
 
 	span  oplog.Span
 	began time.Time // None of its writes was logged earlier.
@@ -88,7 +96,7 @@ type Change struct {
 func (l *Log) Write(inode Inode, author Handle, offset uint64, data []byte, pieces [][]byte) *Change {
 	ch := l.openChange(inode, author)
 	if pieces == nil {
-		pieces = [][]byte{ch.Copy(data)}
+		pieces = [][]byte{ch.Copy(data, l.host.Memory)}
 	}
 	cost, end := ch.Cost, offset
 	for _, piece := range pieces {
@@ -139,7 +147,7 @@ func (l *Log) openChange(inode Inode, author Handle) *Change {
 	if !changes.Open() {
 		ch := &Change{
 			Delta: oplog.NewDelta(Size(inode)), Inode: inode, jobs: map[uint64]*Job{},
-			span: oplog.Span{Shard: inode.Ino().Shard(), First: open.writes}, began: now,
+			span: oplog.Span{Shard: inode.Ino().Shard(), First: open.writes}, began: now, Stamp: LatestStamp(inode),
 		}
 		if len(open.changes) == 0 {
 			open.began = now
@@ -184,7 +192,7 @@ func (ch *Change) encode() *pb.FileChange {
 	file := &pb.FileChange{
 		Ino: uint64(ch.Inode.Ino()), Base: ch.Inode.Record().Generation + uint64(len(ch.earlier())),
 		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, GapEnd: ch.GapEnd, Rewrites: ch.Rewrites, KeepsAbandoned: !ch.Renews,
-		Amends: ch.Reach == Amends, MorePatches: ch.MorePatches,
+		Restarts: ch.Restarts, MorePatches: ch.MorePatches, Stamp: ch.Stamp,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)
@@ -197,12 +205,3 @@ func (ch *Change) encode() *pb.FileChange {
 	}
 	return file
 }
-
-// Reach is how far a handle has gone in changing the contents that it found. It is 0 if that is not told.
-type Reach uint8
-
-// See pb.FileChange.
-const (
-	Amends Reach = iota + 1
-	Writes
-)

@@ -30,6 +30,15 @@ type Commit struct {
 // Commits returns the number of the latest commit.
 func (l *Log) Commits() uint64 { return l.commits }
 
+// OldestWrites returns the shard of the first entry that nothing may overtake, and whether the stores have all of that entry.
+func (l *Log) OldestWrites() (_ realm.Shard, isStaged bool) {
+	at := slices.IndexFunc(l.queue, (*Entry).ordered)
+	if at < 0 {
+		return 0, false
+	}
+	return l.queue[at].shard, l.queue[at].Traits().Ready
+}
+
 // TakeNumber returns a number that lies between those of the earlier commits and the later ones.
 func (l *Log) TakeNumber() uint64 {
 	l.commits++

@@ -54,6 +54,8 @@ type Host interface {
 	LastVersion() uint64
 	// After calls do after a delay, with the host's lock held.
 	After(delay time.Duration, do func()) *time.Timer
+	// Memory returns an empty slice with room for so many bytes of a large file, or nil if it has none ready.
+	Memory(size int) []byte
 	// Progressed says that a write which found no room may find some now.
 	Progressed()
 	// SplitWriteEnded says that the file's lease may be released again. It may call the log.

@@ -37,6 +37,7 @@ func run(t *testing.T, test func(*host)) {
 func (h *host) Stage(job *writelog.Job) func() { h.jobs = append(h.jobs, job); return func() {} }
 func (h *host) Send(commit *writelog.Commit)   { h.commits = append(h.commits, commit) }
 func (h *host) LastVersion() uint64            { return h.version }
+func (h *host) Memory(int) []byte              { return nil }
 func (h *host) Progressed()                    {}
 func (h *host) SplitWriteEnded(writelog.Inode) {}
 

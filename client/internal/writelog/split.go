@@ -68,8 +68,10 @@ type Run interface {
 // Sourced is a Call that can be under way, as far as Progress knows, and need no more of its caller's memory.
 type Sourced interface {
 	// AwaitsSource reports whether another piece will come, whose bytes the kernel does not have yet, since they
-	// lie in a mapping of a file. Unless it may guess, it reports false where it cannot see that.
-	AwaitsSource(file realm.Ino, mayGuess bool) bool
+	// lie in a mapping of a file. It reports false where it cannot see that.
+	AwaitsSource(file realm.Ino) bool
+	// RefuseRest makes the call's next piece fail, so that it returns the count of those so far.
+	RefuseRest()
 }
 
 // Piece describes one request of a write().
@@ -215,12 +217,12 @@ func (l *Log) beginSplitWrite(handle Handle, w *splitWrite) {
 // Until the run has a piece, its split write has the run itself for a handle.
 func (l *Log) WriteBack(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
 	l.wroteBack = time.Now()
-	l.KeepWith(p.Inode, p.Call)
+	l.keepWith(p.Inode, p.Call)
 	return l.Write(p.Inode, p.Handle, offset, data, copies)
 }
 
-// KeepWith precedes a change that no cut may follow until a call has returned. That may be nil.
-func (l *Log) KeepWith(inode Inode, call Call) {
+// keepWith precedes a change that no cut may follow until a call has returned. That may be nil.
+func (l *Log) keepWith(inode Inode, call Call) {
 	isNew := call != nil
 	for _, w := range l.splitWrites {
 		isNew = isNew && w.call != call
@@ -437,18 +439,25 @@ func (l *Log) InMidWrite() (inodes []Inode) {
 	return inodes
 }
 
-// AwaitsSource is Sourced.AwaitsSource for the write() to such a file.
-func (l *Log) AwaitsSource(inode, source Inode, mayGuess bool) bool {
-	awaits := func(call Call) bool {
-		if sourced, is := call.(Sourced); is {
-			return sourced.AwaitsSource(source.Ino(), mayGuess)
-		}
-		return call != nil && call.Progress() == UnderWay
+// EndIfAwaitsSource ends the write() to such a file early, if its next piece needs a page of another file.
+func (l *Log) EndIfAwaitsSource(inode, source Inode) {
+	var call Call
+	if c := l.cutCalls[inode]; c != nil {
+		call = c.run
 	}
 	for _, w := range l.splitWrites {
-		if w.inode == inode && !w.busy && awaits(w.call) {
-			return true
+		if w.inode == inode && !w.busy && w.call != nil {
+			call = w.call
 		}
 	}
-	return l.cutCalls[inode] != nil && awaits(l.cutCalls[inode].run)
+	sourced, isSourced := call.(Sourced)
+	switch {
+	case isSourced && sourced.AwaitsSource(source.Ino()):
+		sourced.RefuseRest()
+	case isSourced, call == nil, call.Progress() != UnderWay:
+		return
+	}
+	delete(l.cutCalls, inode)
+	l.EndSplitWritesTo(inode)
+	l.host.SplitWriteEnded(inode)
 }

@@ -11,27 +11,30 @@ const refresh = () => Promise.allSettled([refreshHistory(), refreshShots()]);
 
 addEventListener("changed", refresh);
 
-async function takeSnapshot(path, name) {
-  const taken = await post("snapshot", { path, name });
+/** Takes one of the directory at a `path`. With `dir`, the server refuses if that is no longer there. */
+async function takeSnapshot({ path, dir = "" }, name) {
+  const taken = await post("snapshot", { path, dir, name });
   go(toShot(taken, taken.sequence));
   await refresh();
 }
 
 $("#take").onclick = () => {
-  const path = element("input", { name: "path", value: chosen.shot?.path ?? "/", required: true });
+  const { shot } = chosen;
+  const path = element("input", { name: "path", value: shot?.path ?? "/", required: true });
   const name = element("input", { name: "name", placeholder: "The time, if left empty", autofocus: true });
   ask({
     title: "Take a snapshot",
     body: [element("label", null, "Directory, from the root of the file system", path), element("label", null, "Name", name)],
     verb: "Take snapshot",
     tone: "primary",
-    act: () => takeSnapshot(path.value === chosen.shot?.path ? path.value : path.value.trim(), name.value.trim()),
+    act: () => takeSnapshot(path.value === shot?.path ? shot : { path: path.value.trim() }, name.value.trim()),
   });
 };
 
 $("#hold").onclick = () => {
-  const { held, dir, sequence, name, scheduled } = chosen.snapshot;
-  const change = () => post(held ? "release" : "hold", { dir, sequence }).then(refresh);
+  const { held, sequence, name, scheduled } = chosen.snapshot;
+  const { dir, path } = chosen.shot;
+  const change = () => post(held ? "release" : "hold", { dir, path, sequence }).then(refresh);
   if (!held) return change().catch((error) => toast(error.message));
   const risk = scheduled ? "Its schedule may then let it expire, which cannot be undone." : "It can then be deleted again.";
   ask({ title: `Release ${name}?`, body: [note(risk)], verb: "Release", tone: "danger", act: change });
@@ -50,8 +53,8 @@ $("#range").onclick = () => {
     verb: "Set range",
     tone: "primary",
     act: async () => {
-      await post("range", { dir, range: range.value.trim() || "inherit" });
-      await (take.checked ? takeSnapshot(path, "") : refresh());
+      await post("range", { dir, path, range: range.value.trim() || "inherit" });
+      await (take.checked ? takeSnapshot({ path, dir }, "") : refresh());
     },
   });
 };

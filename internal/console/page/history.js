@@ -3,6 +3,7 @@ import { $, element, getPromptly, note, patch, when } from "./kit.js";
 import { amend, here, leadingTo, toShot } from "./route.js";
 import { drawShots, kindOf, pathOf } from "./shots.js";
 import { showNoSnapshot, showSnapshot } from "./snapshot.js";
+import { followTakes } from "./takes.js";
 
 /** What is shown. Either may be unset. */
 export const chosen = { shot: undefined, snapshot: undefined };
@@ -26,6 +27,7 @@ function clear(why) {
   chosen.shot = chosen.snapshot = undefined;
   fetched = "";
   $("#history").hidden = true;
+  followTakes();
   showNoSnapshot(why);
 }
 
@@ -35,7 +37,10 @@ export function showHistory() {
     asked++; // An answer that is on its way may be for another view.
     return draw();
   }
-  if (fetched !== viewKey()) showNoSnapshot("");
+  if (fetched !== viewKey()) {
+    followTakes();
+    showNoSnapshot("");
+  }
   return refreshHistory();
 }
 
@@ -50,6 +55,7 @@ function draw() {
   }
   document.title = `${shot.path} · realmfs`;
   $("#history").hidden = false;
+  followTakes(shot);
   const hadFocus = $("#history").contains(document.activeElement);
   patch($("#shot-path"), crumbs(shot.path));
   patch($("#subdirs"), shot.subdirs.map((name) => element("a.chip", { key: name, ...leadingTo(toShot({ path: `${shot.path.replace(/\/$/, "")}/${name}` })) }, `${name}/`)));

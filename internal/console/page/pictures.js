@@ -3,15 +3,16 @@
 import { element, get, sleep } from "./kit.js";
 
 export const faults = {
-  rewritten: "mixed: rewritten", odd: "different size or channels", missing: "missing", empty: "empty", damaged: "cut short or damaged",
+  rewritten: "written again", odd: "different size or channels", missing: "missing", empty: "empty", damaged: "cut short or damaged",
   unwritten: "partly never written", links: "not a regular file", open: "being written",
 };
 const whole = ["rewritten", "odd"]; // A frame with only these faults has a picture.
 
 export const isFaulty = (sequence) => Object.keys(faults).some((kind) => sequence[kind].length > 0);
 
-/** Returns the sequences of a survey, each with its snapshot and its inodes by frame number. */
-export const sequencesOf = (report, snapshot) => report.sequences.map((s, i) => ({ ...s, snapshot, files: report.files[i] }));
+/** Returns the sequences of a survey, each with its snapshot, the arguments that name it as `shown`, and its inodes by frame number. Under takes, writing a frame again is no fault. */
+export const sequencesOf = (report, snapshot, shown) =>
+  report.sequences.map((s, i) => ({ ...s, snapshot, shown, files: report.files[i], rewritten: report.takes ? [] : s.rewritten }));
 
 // A range may have steps and gaps, so its frames are counted by an index from 0.
 export const lengthOf = (sequence) => indexOf(sequence, Infinity);

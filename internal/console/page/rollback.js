@@ -16,8 +16,13 @@ function setLatest(rollback) {
 
 const newID = () => `console/${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
 
-/** Asks whether to roll a `path` back to the snapshot with a `sequence` and a `name`. It is the directory `dir`, or an `entry` below that. */
-export function askRollback({ dir, entry, path, sequence, name }) {
+const labelOf = ({ path, entry }) => (entry ? `${path.replace(/\/$/, "")}/${entry}` : path);
+
+/**
+ * Asks whether to roll back to the snapshot with a `sequence` and a `name`: the directory `dir` at `path`, or an `entry` below that.
+ * The server refuses if the directory has left its path, or if the entry has another `occupant` than was first shown.
+ */
+export function askRollback({ dir, entry, path, sequence, name, occupant = "" }) {
   const before = latest();
   // Whoever tries again after an open outcome must get that outcome, and not a second rollback.
   let undecided = before && !before.outcome && before.dir === dir && before.entry === entry && before.sequence === sequence;
@@ -31,7 +36,7 @@ export function askRollback({ dir, entry, path, sequence, name }) {
   async function act() {
     setLatest(rollback);
     try {
-      const outcome = await post("rollback", { dir, entry, sequence, id: rollback.id, fingerprint: regardless.checked ? "" : asked });
+      const outcome = await post("rollback", { dir, path, entry, occupant, sequence, id: rollback.id, fingerprint: regardless.checked ? "" : asked });
       setLatest({ ...rollback, outcome });
       dispatchEvent(new Event("changed"));
     } catch (error) {
@@ -47,11 +52,13 @@ export function askRollback({ dir, entry, path, sequence, name }) {
   function showPreview() {
     asked = "00"; // No tree has this, so until there is a list a press can only find out about an earlier attempt.
     shown = false;
-    const onShown = (diff) => {
-      if (shown) return;
+    const args = { dir, path, entry, occupant, sequence, preview: true };
+    const onAnswer = (diff) => {
+      if (shown || diff.error) return;
       [asked, shown, submit.disabled] = [diff.fingerprint, true, false];
+      occupant = args.occupant = diff.occupant;
     };
-    followChanges(preview, { dir, entry, sequence, preview: true }, { verbs, onShown, isWanted: () => $("#dialog").open });
+    followChanges(preview, args, { verbs, onAnswer, isWanted: () => $("#dialog").open });
   }
 
   function askAgain() {
@@ -60,7 +67,7 @@ export function askRollback({ dir, entry, path, sequence, name }) {
   }
 
   const submit = ask({
-    title: `Roll ${path} back to ${name}?`,
+    title: `Roll ${labelOf(rollback)} back to ${name}?`,
     body: [note("The present state is snapshotted first, so this can be undone. Programs that are writing there get an error."), preview, offer],
     verb: "Roll back",
     tone: "danger",
@@ -74,12 +81,12 @@ export function showOutcome() {
   const rollback = latest();
   $("#outcome").hidden = !rollback;
   if (!rollback) return;
-  const { path, name, outcome } = rollback;
+  const [path, { name, outcome }] = [labelOf(rollback), rollback];
   $("#outcome").className = outcome ? "" : "unsure";
   $("#outcome span").textContent = !outcome ? `It is not known yet whether ${path} was rolled back to ${name}.` :
     `${path} ${outcome.repeated ? "had already been" : "was"} rolled back to ${name}. What it held before is in ${outcome.undo_name}.`;
   $("#undo").textContent = outcome ? "Undo…" : "Try again…";
-  $("#undo").onclick = () => askRollback(outcome ? { ...rollback, sequence: outcome.undo, name: outcome.undo_name } : rollback);
+  $("#undo").onclick = () => askRollback(outcome ? { ...rollback, sequence: outcome.undo, name: outcome.undo_name, occupant: outcome.occupant } : rollback);
 }
 
 $("#dismiss").onclick = () => setLatest(null);

@@ -1,7 +1,8 @@
 // The list of shots, each with its verdict and its snapshots on a timeline.
 import { $, clock, count, element, getPromptly, note, patch, pathLabel, when } from "./kit.js";
+import { applyFilter } from "./filter.js";
 import { amend, here, leadingTo, link, toShot } from "./route.js";
-import { verdicts } from "./verdicts.js";
+import { wordsOf } from "./verdicts.js";
 
 // However many snapshots there are, the timeline draws so many rows, and so many marks in each.
 const maxRows = 300;
@@ -9,6 +10,7 @@ const columns = 40;
 
 let shots; // Unset until the first answer.
 let more = false;
+let searching = false;
 let asked = 0;
 
 export const kindOf = (s) => (s.held ? "held" : s.scheduled ? "scheduled" : "manual");
@@ -24,7 +26,7 @@ export async function refreshShots() {
     throw error;
   });
   if (mine !== asked) return;
-  ({ shots, more } = answer);
+  ({ shots, more, searching } = answer);
   if (!here().shot && shots.length > 0) {
     const first = shots.find((s, i) => !shots[i + 1] || !isAbove(s, shots[i + 1])); // A whole show would be slow to check.
     location.replace(link(toShot(first)));
@@ -33,12 +35,10 @@ export async function refreshShots() {
 }
 
 const isAbove = (upper, lower) => lower.path.startsWith(upper.path === "/" ? "/" : `${upper.path}/`);
-const wordsOf = ({ verdict }) => (verdict ? (verdicts[verdict.kind] ?? { tone: "unsure", brief: "Unknown" }) : { tone: "quiet", brief: "Checking…" });
 
 export function drawShots() {
   if (!shots) return;
-  const filter = $("#filter").value.trim().toLowerCase();
-  const matching = shots.filter((s) => s.path.toLowerCase().includes(filter) || wordsOf(s).brief.toLowerCase() === filter);
+  const { matching, byVerdict, pending, pathExists } = applyFilter($("#filter").value, shots);
   const owners = shots.filter((s) => s.snapshots.length > 0);
   const inherited = (shot) => owners.filter((o) => isAbove(o, shot)).flatMap((o) => o.snapshots).filter((s) => s.sequence >= shot.first_held);
   const shown = matching.slice(0, maxRows).map((shot) => ({ ...shot, marks: shot.first_held ? inherited(shot) : shot.snapshots }));
@@ -51,9 +51,21 @@ export function drawShots() {
   $("#axis").hidden = matching.length === 0;
   const rows = shown.map((s) => row(s, start, end));
   if (matching.length > maxRows) rows.push(note(`Filter to see the other ${count(matching.length - maxRows, "shot")}.`));
-  if (rows.length === 0) rows.push(note(shots.length ? "No shot matches." : "A directory appears here once a snapshot holds it. Take the first."));
-  if (more) rows.push(note("There are too many directories to list the deepest. Open a parent to reach them."));
+  if (rows.length === 0) rows.push(note(whyEmpty(pathExists, pending > 0)));
+  if (more) rows.push(note("There are too many directories to search the deepest, so shots may be missing here. Open a parent to reach them."));
+  const unsettled = [
+    pending > 0 && `${count(pending, "shot")} ${pending === 1 ? "is" : "are"} still being checked.`,
+    byVerdict && searching && "The search for shots is still going on.",
+  ];
+  $("#pending").textContent = unsettled.filter(Boolean).join(" ");
+  $("#pending").hidden = !$("#pending").textContent;
   patch($("#rows"), rows);
+}
+
+function whyEmpty(pathExists, pending) {
+  if (pending || searching) return "None so far.";
+  if (shots.length === 0) return "There are no shots, and no snapshots. Take the first.";
+  return pathExists ? "No shot has that verdict." : "No shot has that in its path, and it is no verdict such as “not ready”.";
 }
 
 function row(shot, start, end) {
@@ -69,7 +81,7 @@ function row(shot, start, end) {
   const marks = [...spots].map(([column, s]) =>
     element("a", { key: s.sequence, ...leadingTo(toShot(shot, s.sequence)), tabIndex: -1, title: `${s.name}\n${when(s.created_ms)}`, style: { left: `${(100 * column) / columns}%` } },
       element(`i.${kindOf(s)}${s.sequence === current ? ".chosen" : ""}`)));
-  const { tone, brief } = wordsOf(shot);
+  const { tone, brief } = wordsOf(shot.verdict);
   return element(chosen ? "div.row.chosen" : "div.row", { key: shot.dir },
     element("a", { title: shot.path, ...leadingTo(toShot(shot)) }, pathLabel(shot.path), element(`span.pill.${tone}`, { title: shot.verdict?.why ?? "" }, brief)),
     element(shot.first_held ? "div.track.inherited" : "div.track", null, ...marks));

@@ -6,6 +6,7 @@ import { askRollback } from "./rollback.js";
 import { go, here } from "./route.js";
 import { pathOf } from "./shots.js";
 import { findings, verdictOf } from "./strips.js";
+import { reviewLines } from "./takes.js";
 import { offerToViewer } from "./viewer.js";
 
 // What each part was loaded for. A part is loaded again only when that changes, so a refresh leaves it and its focus alone.
@@ -36,7 +37,7 @@ export function showSnapshot(shot, snapshot) {
   $("#origin").textContent = `Taken${owner} on ${when(snapshot.created_ms)} by ${snapshot.by}${snapshot.scheduled ? "’s schedule" : ""}`;
   $("#hold").textContent = snapshot.held ? "Release…" : "Hold";
 
-  const args = { dir: shot.dir, sequence: snapshot.sequence };
+  const args = { dir: shot.dir, path: shot.path, sequence: snapshot.sequence };
   once("frees", [args, shot.snapshots.length], () => load($("#frees"), "frees", args, (result) => [` · deleting it would free ${bytes(result.bytes)}`]));
   once("frames", [args, shot.basis, shot.snapshots.indexOf(snapshot)], () => showFrames(args, snapshot));
   showChanges(shot, snapshot);
@@ -51,32 +52,38 @@ async function showFrames(args, snapshot) {
     offerToViewer([]);
   });
   const failed = await load($("#frames"), "frames", args, (report) => {
-    const sequences = sequencesOf(report, snapshot);
+    const sequences = sequencesOf(report, snapshot, args);
     $("#verdict").replaceChildren(verdictOf(report));
     offerToViewer(sequences);
     const same = keep && loaded.report === JSON.stringify(report);
     loaded.report = JSON.stringify(report);
-    return same ? null : findings(report, sequences);
+    return same ? null : [...(report.takes ? reviewLines(report.takes) : []), ...findings(report, sequences)];
   }, keep);
   if (!failed) return;
   $("#verdict").replaceChildren();
+  offerToViewer([]);
   loaded.frames = loaded.report = undefined; // The next refresh tries again.
 }
 
 function showChanges(shot, snapshot) {
   const others = shot.snapshots.filter((s) => s !== snapshot).reverse();
+  const other = Number(here().against) || 0;
+  const gone = other !== 0 && !others.some((s) => s.sequence === other);
   const option = (s) => element("option", { key: s.sequence, value: s.sequence }, `${s.sequence < snapshot.sequence ? "since" : "until"} ${s.name}`);
-  patch($("#against"), [element("option", { key: "now", value: 0 }, "from then until now"), ...others.map(option)]);
-  const other = others.find((s) => String(s.sequence) === here().against)?.sequence ?? 0;
+  const lost = gone ? [element("option", { key: other, value: other }, "a snapshot that has gone")] : [];
+  patch($("#against"), [element("option", { key: "now", value: 0 }, "from then until now"), ...lost, ...others.map(option)]);
+  $("#against-gone").hidden = !gone;
   const [sequence, to] = other && other < snapshot.sequence ? [other, snapshot.sequence] : [snapshot.sequence, other];
-  const args = { dir: shot.dir, sequence, to };
-  once("diff", [args, other], () => {
+  const args = { dir: shot.dir, path: shot.path, sequence, to };
+  once("diff", [args, other, gone, shot.basis], () => {
     const target = element("div");
-    const restore = (entry) => askRollback({ dir: shot.dir, entry, path: `${shot.path.replace(/\/$/, "")}/${entry}`, sequence, name: snapshot.name });
+    const restore = (entry) => askRollback({ dir: shot.dir, path: shot.path, entry, sequence, name: snapshot.name });
+    const onAnswer = (diff) => ($("#since").hidden = !diff.counts);
     $("#against").value = other;
+    $("#since").hidden = true;
     $("#diff").replaceChildren(target);
-    if (to) load(target, "diff", args, diffLines);
-    else followChanges(target, args, { restore, isWanted: () => target.checkVisibility() });
+    if (!other) followChanges(target, args, { restore, onAnswer, isWanted: () => target.checkVisibility() });
+    else if (!gone) load(target, "diff", args, diffLines);
   });
 }
 

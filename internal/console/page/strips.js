@@ -12,8 +12,10 @@ const thumbnails = 8;
 const spoiled = ["missing", "empty", "damaged", "unwritten", "odd", "links"];
 
 export function verdictOf(report) {
+  if (report.takes) return element(`span.pill.${verdicts[report.takes.verdict].tone}`, null, verdicts[report.takes.verdict].full);
   const { tone, full } = verdicts[report.verdict];
-  const sequences = report.sequences.filter(isFaulty).length + report.not_begun.length + report.emptied.length;
+  const isUnfinished = (s) => [...spoiled, "open"].some((fault) => s[fault].length > 0);
+  const sequences = report.sequences.filter(isUnfinished).length + report.not_begun.length + report.emptied.length;
   const what = sequences > 0 ? count(sequences, "unfinished sequence") : count(report.bad_stills.length, "unfinished picture");
   return element(`span.pill.${tone}`, null, report.verdict === "unfinished" ? `${full}: ${what}` : full);
 }
@@ -28,7 +30,7 @@ export function findings(report, sequences) {
   const remarks = [
     sequences.length === 0 && "It has no frames.",
     sequences.length > maxStrips && `And ${count(sequences.length - maxStrips, "more sequence")}.`,
-    sequences.some((s) => !s.range_known) && "Where no range is declared, frames may be missing at either end. “Frame range…” declares one.",
+    !report.takes && sequences.some((s) => !s.range_known) && "Where no range is declared, frames may be missing at either end. “Frame range…” declares one.",
     report.partial && "This tree is large, and only a part was checked. “realmfs snapshot frames” checks all of it.",
     sequences.length > 0 && !report.pictures && "To see pictures, install OpenImageIO’s oiiotool where the console runs, and start it again.",
   ];
@@ -37,7 +39,7 @@ export function findings(report, sequences) {
     ...shown.map((s) => sequenceBox(s, axis, report.pictures && s.pictures)),
     ...lines("p.dim", [...remarks.filter(Boolean), ...report.unchecked, ...report.other_open.map((file) => `${file}: also being written`)]),
     ...lines("p.dim.small", report.left_out.map((line) => `Left out: ${line}.`)),
-    ...lines("p.dim.small", report.notes.map((line) => `Note: ${line}.`)),
+    ...lines("p.dim.small", (report.takes ? [] : report.notes).map((line) => `Note: ${line}.`)),
   ];
 }
 
@@ -75,7 +77,7 @@ function pasteable(runs) {
   return joined.map((run) => span(run, "-")).join(",");
 }
 
-function copyable(label, value) {
+export function copyable(label, value) {
   const field = element("input", { value, readOnly: true, ariaLabel: label, onfocus: () => field.select() });
   const copy = (event) => {
     field.select();

@@ -1,11 +1,12 @@
 // Plays a sequence. The address says which, and at which frame it stands if it is paused.
-import { $, pathLabel } from "./kit.js";
+import { $, get, pathLabel, when } from "./kit.js";
 import { fetchPicture, frameOf, indexOf, known, lengthOf, numberAt, show } from "./pictures.js";
 import { amend, here } from "./route.js";
 
 const framesPerSecond = 24;
 const interval = 1000 / framesPerSecond;
 const readAhead = 16;
+const standFor = 150;
 
 let offered = []; // The sequences of the snapshot that is shown.
 let sequence;
@@ -47,6 +48,30 @@ function goTo(wanted) {
   $("#remark").textContent = frameAt(index).remark ?? "";
   show($("#screen"), pictureOf(frameAt(index)));
   upcoming().forEach(request);
+  showWriter();
+}
+
+let described; // The frame that the line about the writer is for.
+
+/** Says who wrote the frame at which the viewer stands, once it has stood there for a moment. */
+function showWriter() {
+  const ino = playing ? undefined : sequence?.files[numberAt(sequence, index)];
+  const key = ino && `${sequence.snapshot.sequence}.${ino}`;
+  if (key === described) return;
+  described = key;
+  $("#writer").textContent = "";
+  if (!key) return;
+  const args = { ...sequence.shown, ino };
+  setTimeout(async () => {
+    if (described !== key) return;
+    const text = await get("who", args).then(describeWriter, (error) => error.message);
+    if (described === key) $("#writer").textContent = text;
+  }, standFor);
+}
+
+function describeWriter({ host, user, take, modified_ms: modified }) {
+  if (!host) return `Modified ${when(modified)}. Its writer was not recorded.`;
+  return `Written ${user && `by ${user} `}on ${host}, ${take ? `for take ${take}` : "outside any take"}. Modified ${when(modified)}.`;
 }
 
 async function request(frame) {
@@ -64,6 +89,7 @@ function setPlaying(on) {
   dueAt = performance.now() + interval;
   $("#play").textContent = on ? "Pause" : "Play";
   $("#pace").textContent = "";
+  showWriter();
 }
 
 /** Playback waits for pictures and skips no frame, so the first pass is slow and every fault is seen. */

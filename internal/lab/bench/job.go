@@ -25,12 +25,14 @@ const (
 //	DIR/assets/props/assetK/v003/textures/1k/N.tx   ten to an asset
 //	DIR/plates/N.exr                                the frames that are listed
 //	DIR/renders/shotK/N.exr                         the frames that are saved, twenty to a shot
+//	DIR/catalog/setK/N.usd                          empty files, a thousand to a set, of which a task opens 260
 type Job struct {
 	Libraries  int   `json:"libraries"`
 	SearchPath int   `json:"search_path"` // How many directories it has.
 	Textures   int   `json:"textures"`
 	Plates     int   `json:"plates"`
-	FileSize   int64 `json:"file_size_bytes"` // Of every file.
+	Catalog    int   `json:"catalog,omitempty"`
+	FileSize   int64 `json:"file_size_bytes"` // Of every file outside the catalog.
 }
 
 // UsualJob has 870 misses on the search path. Recorded figures depend on every value here.
@@ -40,7 +42,7 @@ func UsualJob() Job {
 
 // Validate returns why the job makes no sense, or nil.
 func (j Job) Validate() error {
-	if min(j.Libraries, j.Textures, j.Plates) < 0 || j.SearchPath < 1 || j.FileSize < 1 || j.FileSize > gib {
+	if min(j.Libraries, j.Textures, j.Plates, j.Catalog) < 0 || j.SearchPath < 1 || j.FileSize < 1 || j.FileSize > gib {
 		return errors.New("a task needs counts that are not negative, a --search-path of at least 1, and a --task-size of 1 byte to 1GiB")
 	}
 	return nil
@@ -89,7 +91,10 @@ func (j Job) Publish(client FS, dir string, tasks int) error {
 	for _, name := range files {
 		dirs = append(dirs, path.Dir(name))
 	}
-	if err := makeAll(client, dir, dirs); err != nil {
+	if err := makeAll(client, dir, slices.Concat(dirs, j.catalogDirs(dir))); err != nil {
+		return err
+	}
+	if err := j.publishCatalog(client, dir); err != nil {
 		return err
 	}
 	return parallel(len(files), setupWidth, func(_, i int) error { return j.save(client, files[i], false) })
@@ -140,6 +145,9 @@ func (j Job) readInputs(client FS, dir string) error {
 			return err
 		}
 	}
+	if err := j.browseCatalog(client, dir); err != nil {
+		return err
+	}
 	return j.listPlates(client, path.Join(dir, "plates"))
 }
 
@@ -150,7 +158,7 @@ func (j Job) CheckFrame(client FS, dir string, task int) error {
 
 // answers returns how many answers a task checks.
 func (j Job) answers() int {
-	count := j.Textures + 1
+	count := j.Textures + 1 + min(j.Catalog, browsedFiles)
 	for n := range j.Libraries {
 		count += n%j.SearchPath + 1
 	}

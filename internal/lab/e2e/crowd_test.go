@@ -36,13 +36,13 @@ func TestBenchLaunchesACrowdOfSessionsOrOfMounts(t *testing.T) {
 	} {
 		var result bench.Result
 		check(t, json.Unmarshal([]byte(succeeds(t, append(strings.Fields(small+c.flags), "--dir", cluster.Dir)...)), &result))
-		if launch := result.Phases[1]; launch.Ops["task"].Count != c.tasks || (launch.Figures["calls_subtree"] > 0) != c.pinned {
+		if launch := result.Phases[1]; launch.Ops["task"].Count != c.tasks || (launch.Figures["calls_read_blob"] > 0) != c.pinned {
 			t.Errorf("with %s the launch was %+v", c.flags, launch)
 		}
 	}
 }
 
-// See journal/bug-bench-blames-an-unmounted-directory.md.
+// See journal/fixed/bug-bench-blames-an-unmounted-directory.md.
 func TestBenchTellsAMissingFileFromAMissingMount(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Stores: 3, Mounts: 1})

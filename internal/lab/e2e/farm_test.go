@@ -24,8 +24,9 @@ func TestFarmPassesAndItsCheckCanFail(t *testing.T) {
 	var report farm.Report
 	check(t, json.Unmarshal([]byte(succeeds(t, strings.Fields("farm --json --stores 4 --clients 4 --mount-every 2 --size 1K --dir "+dir+
 		" --mix new,rename,rewrite,patch,move,mkdir --phase all,for=3100ms,saves=20,reads=10,snapshots=3,burst=5,launch=2,pulse=2s,whole=true"+
-		" --libraries 4 --search-path 3 --textures 12 --plates 3 --phase job,for=4s,task=true,pulse=2s,republish=true")...)), &report))
-	for _, op := range []string{"save", "read", "snapshot", "burst", "launch", "whole-snapshot", "context", "task", "republish", "reread"} {
+		" --chunk 512 --catalog 30 --libraries 4 --search-path 3 --textures 12 --plates 3"+
+		" --phase job,for=4s,task=true,pulse=2s,republish=true,publish=true,saves=2,size=2048")...)), &report))
+	for _, op := range []string{"save", "read", "snapshot", "burst", "launch", "whole-snapshot", "context", "task", "publish", "republish", "reread"} {
 		if !slices.ContainsFunc(report.Rows, func(row farm.Row) bool { return row.Op == op }) {
 			t.Errorf("no %s was timed: %+v", op, report.Rows)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/lastcluster"
 )
 
 func TestUpFoundsAClusterOnlyIfEveryDiskIsEmpty(t *testing.T) {
@@ -36,6 +37,39 @@ func TestUpFoundsAClusterOnlyIfEveryDiskIsEmpty(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(dir, "data")))
 	saveShot(t, up(t, dir).MountPath(0), "shot")
 	fails(t, "and the caller to "+first, "mount", labtest.Dir(t), "--metas", strings.Join(cluster.MetaAddresses(), ","), "--cluster", first)
+}
+
+func TestAMountPointTakesNoOtherClusterAtTheSameAddressesUntilItIsTold(t *testing.T) {
+	t.Parallel()
+	dir, point := newDir(t), labtest.Dir(t)
+	record, err := lastcluster.Path(point)
+	check(t, err)
+	t.Cleanup(func() { check(t, os.Remove(record)) })
+	command := func(cluster *local.Cluster, flags ...string) []string {
+		return append([]string{"mount", point, "--metas", strings.Join(cluster.MetaAddresses(), ",")}, flags...)
+	}
+	mounts := func(name string, cluster *local.Cluster, flags ...string) {
+		t.Run(name, func(t *testing.T) { // Its end unmounts.
+			background(t, command(cluster, flags...)...)
+			awaitText(t, "/proc/self/mounts", point)
+			saveShot(t, point, name).verify(t, cluster.MountPath(0))
+		})
+	}
+	cluster := up(t, dir, "--stores", "3", "--mounts", "1")
+	first := status(t, "--dir", dir).Cluster
+	mounts("first", cluster)
+	mounts("again", cluster)
+
+	succeeds(t, "down", "--dir", dir)
+	check(t, os.RemoveAll(filepath.Join(dir, "data")))
+	cluster = up(t, dir)
+	second := status(t, "--dir", dir).Cluster
+	for _, said := range []string{"last showed cluster " + first, "mount once with --cluster ID", "belongs to cluster " + second} {
+		fails(t, said, command(cluster, "--keep-trying")...)
+	}
+	mounts("told", cluster, "--cluster", second)
+	mounts("afterwards", cluster)
+	mounts("elsewhere", up(t, newDir(t), "--stores", "3", "--mounts", "1"))
 }
 
 func TestUpFoundsAClusterOnceTheStoresHaveLostTheirDataToo(t *testing.T) {

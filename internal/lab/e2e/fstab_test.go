@@ -52,6 +52,7 @@ func (m helperMount) process() (pid int) {
 // unmount also sees that the process ends by itself.
 func (m helperMount) unmount(t *testing.T) {
 	syscall.Unmount(m.dir, syscall.MNT_DETACH)
+	labtest.DropCopies(t, m.dir)
 	labtest.Eventually(t, patience, func() error {
 		if pid := m.process(); pid != 0 {
 			return fmt.Errorf("process %d still serves %s", pid, m.dir)

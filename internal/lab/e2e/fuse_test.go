@@ -101,7 +101,7 @@ func TestAUsersMountKeepsTheOrderOfStoresAndFinishesAFileThatIsClosedLast(t *tes
 	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 77 {
 		t.Skip("users can make no namespaces here")
 	}
-	if err != nil || !strings.Contains(output, "pixels\n") || strings.Contains(output, "being written") {
+	if err != nil || !strings.Contains(output, "pixels\n") || strings.Contains(output, "being written") || strings.Contains(output, "left unfinished") {
 		t.Errorf("want the pixels before the marker, and a finished file; got %v:\n%s", err, output)
 	}
 }

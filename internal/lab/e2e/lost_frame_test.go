@@ -68,18 +68,18 @@ func TestAGivenUpFrameIsNotSafeToReview(t *testing.T) {
 		return err
 	}
 	// Nobody waits for word of the last close.
-	labtest.Eventually(t, patience, func() error { return judged(client.Snapshot{}, frames.Safe) })
+	labtest.Eventually(t, patience, func() error { return judged(client.Snapshot{}, frames.Complete) })
 	snapshot, err := control.CreateSnapshot(shot, "review", 0)
 	check(t, err)
-	check(t, judged(snapshot, frames.Safe))
+	check(t, judged(snapshot, frames.Complete))
 
 	// Until the data is given up, the check waits for it as a reader would.
 	loseAllData(t, cluster)
 	early := make(chan error, 1)
-	go func() { early <- judged(snapshot, frames.Safe) }()
+	go func() { early <- judged(snapshot, frames.Complete) }()
 	giveUp(t, cluster)
 	if <-early == nil {
-		t.Error("a frame that no store has is safe to review")
+		t.Error("a frame that no store has is complete")
 	}
 	check(t, judged(snapshot, frames.Unfinished))
 	check(t, judged(client.Snapshot{}, frames.Unfinished))

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,10 +49,16 @@ func run(t *testing.T, args ...string) (stdout, stderr string, code int) {
 	cmd := exec.CommandContext(ctx, labtest.Binary(t), args...)
 	var out, errs strings.Builder
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &out, &errs, 10*time.Second
-	if err := cmd.Run(); err != nil && cmd.ProcessState.ExitCode() != 1 {
+	if err := cmd.Run(); err != nil && !isRefusal(cmd, errs.String()) {
 		t.Fatalf("realmfs %s: %v\n%s%s", strings.Join(args, " "), err, &out, &errs)
 	}
 	return out.String(), errs.String(), cmd.ProcessState.ExitCode()
+}
+
+// isRefusal tells a command's own failure from a panic, which exits with 2 as well.
+func isRefusal(cmd *exec.Cmd, stderr string) bool {
+	code := cmd.ProcessState.ExitCode()
+	return code == 1 || code == 2 && slices.Contains([]string{"snapshot", "take", "who"}, cmd.Args[1]) && !strings.Contains(stderr, "goroutine ")
 }
 
 func succeeds(t *testing.T, args ...string) string {

@@ -1,7 +1,7 @@
 package farm
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +40,7 @@ const (
 	opBurst     = "burst"
 	opLaunch    = "launch"
 	opTask      = "task"
+	opPublish   = "publish" // Of a file in the job's catalog.
 	opRepublish = "republish"
 	opReread    = "reread" // Of an asset that has been republished.
 	opWhole     = "whole-snapshot"
@@ -73,6 +74,10 @@ type ClientConfig struct {
 	Mount      string // If set, it is used instead of the library.
 }
 
+func (c ClientConfig) connect(ctx context.Context) (*client.Client, error) {
+	return client.Connect(ctx, client.Config{Metas: c.Metas, Credential: c.Credential, Name: clientName(c.Index), ReadLeases: true, Log: slog.With("client", c.Index)})
+}
+
 type player struct {
 	*Plan
 	ctx                 context.Context
@@ -86,7 +91,7 @@ type player struct {
 
 	mu    sync.Mutex
 	seeds *rand.Rand
-	times *bufio.Writer
+	times *os.File // Not buffered, so that a client that hangs has told of its earlier operations.
 }
 
 // Play does one client's part. It sets the process's umask.
@@ -99,7 +104,7 @@ func Play(ctx context.Context, config ClientConfig) (err error) {
 	name := clientName(config.Index)
 	var use files = mountFiles{bench.Mount(config.Mount)}
 	if config.Mount == "" {
-		c, failure := client.Connect(ctx, client.Config{Metas: config.Metas, Credential: config.Credential, Name: name, ReadLeases: true, Log: slog.With("client", config.Index)})
+		c, failure := config.connect(ctx)
 		if failure != nil {
 			return failure
 		}
@@ -117,6 +122,9 @@ func Play(ctx context.Context, config ClientConfig) (err error) {
 		*w = &witness{files: use, Recorder: recorder, top: path.Join(plan.Root, dir), mount: name}
 	}
 	p.whole.top = plan.Root
+	if err := p.publishJob(config); err != nil {
+		return fmt.Errorf("publishing the job: %w", err)
+	}
 	if err := p.prepare(); err != nil {
 		return fmt.Errorf("getting ready: %w", err)
 	}
@@ -127,8 +135,8 @@ func Play(ctx context.Context, config ClientConfig) (err error) {
 	if p.Plan, err = awaitStart(ctx, config.Dir); err != nil {
 		return errors.Join(err, times.Close())
 	}
-	p.times = bufio.NewWriter(times)
-	return errors.Join(p.play(), p.times.Flush(), times.Close())
+	p.times = times
+	return errors.Join(p.play(), times.Close())
 }
 
 func createRecord(top, dir, name string) (*history.Recorder, error) {
@@ -147,6 +155,7 @@ func (p *player) play() error {
 	p.tasks.Go(func() { p.readAll(reads) })
 	p.tasks.Go(func() { p.pulseAll(pulses) })
 	p.tasks.Go(p.runTasks)
+	p.tasks.Go(p.publishAll)
 	p.republishAll()
 	p.superviseAll()
 	p.tasks.Wait()
@@ -159,10 +168,22 @@ func (p *player) newRandom() *rand.Rand {
 	return rand.New(rand.NewPCG(p.seeds.Uint64(), 0))
 }
 
-func (p *player) newWriter() *writer { return newWriter(p.tree, p.newRandom().Uint64(), p.Size) }
+func (p *player) newWriter() *writer {
+	w := newWriter(p.tree, p.newRandom().Uint64(), p.Size)
+	w.chunk = int(p.Chunk / history.CellSize)
+	return w
+}
 
 // until reports whether the run is still on.
-func (p *player) until(t time.Time) bool { return wire.Sleep(p.ctx, time.Until(t)) == nil }
+func (p *player) until(t time.Time) bool {
+	// Linux may lengthen a wait by a thousandth, which would count as the operation's time.
+	for left := time.Until(t); left > 100*time.Millisecond; left = time.Until(t) {
+		if wire.Sleep(p.ctx, left-left/100) != nil {
+			return false
+		}
+	}
+	return wire.Sleep(p.ctx, time.Until(t)) == nil
+}
 
 func (p *player) note(op string, due time.Time, took time.Duration) {
 	p.mu.Lock()
@@ -187,9 +208,6 @@ func (p *player) done(op string, due time.Time, ok bool) {
 func (p *player) prepare() error {
 	if p.index == 0 {
 		if err := p.makeAssets(); err != nil {
-			return err
-		}
-		if err := p.publishJob(); err != nil {
 			return err
 		}
 	}
@@ -279,7 +297,7 @@ func (p *player) saveAll(random *rand.Rand) {
 			}
 			way := ways[p.Mix[random.IntN(len(p.Mix))]]
 			p.tasks.Go(func() {
-				p.save(lane, way, due)
+				p.save(lane, way, cmp.Or(phase.Size, p.Size), due)
 				busy[lane].Unlock()
 				<-free
 			})
@@ -301,12 +319,13 @@ func (p *player) saveAll(random *rand.Rand) {
 	}
 }
 
-func (p *player) save(lane int, way func(*writer), due time.Time) {
+func (p *player) save(lane int, way func(*writer), size int64, due time.Time) {
 	w := p.lanes[lane]
 	if w == nil || w.failed || w.calls > history.MaxCalls/2 {
 		w, way = p.newWriter(), (*writer).saveNew
 		p.lanes[lane] = w
 	}
+	w.cells = int(size / history.CellSize)
 	way(w)
 	p.done(opSave, due, !w.failed)
 	w.tidy()

@@ -53,6 +53,7 @@ type Plan struct {
 	// MountEvery makes one client in so many a FUSE mount, with a process that uses it.
 	MountEvery int
 	Size       int64 // Of a frame, and of an asset.
+	Chunk      int64 // The most that one write has, or 0 for a whole frame.
 	Lanes      int   // How many saves one client may have under way.
 	Mix        []string
 	Job        bench.Job
@@ -64,13 +65,17 @@ type Phase struct {
 	Name string
 	For  time.Duration
 
-	Saves, Reads, Snapshots float64
-	Saturate                bool // Every lane saves as fast as it can.
+	Saves, Reads, Snapshots, Tasks float64
+	Saturate                       bool  // Every lane saves as fast as it can.
+	Size                           int64 // Of its frames, if not the plan's.
 
 	Burst  int  // So many snapshots are requested as it begins, and kept.
 	Launch int  // Every client reads the same so many new assets as it begins.
 	Task   bool // Every client runs a task of the job as it begins.
-	Pin    bool // That task is pinned.
+	Only   int  // Or only so many do, spread evenly over the machines.
+	Pin    bool // Its tasks are pinned.
+	// With Publish, the job's catalog gets a new file just before it begins.
+	Publish bool
 
 	// At each multiple of Pulse, every client has just written to a file that it holds
 	// open, and not confirmed that. With Whole, a snapshot of the root is taken then.
@@ -86,12 +91,16 @@ type Phase struct {
 const PhaseHelp = `A phase is NAME,for=DURATION and any of these. Rates are a second, over all clients.
 
   saves=RATE      save frames; saves=max keeps every lane of every client busy
+  size=BYTES      of these frames, in place of --size
   reads=RATE      open and read an asset
   snapshots=RATE  snapshot a shot, read that on another client, and delete it
   burst=N         request N snapshots at one instant, and keep them
   launch=N        all clients read the same N new assets at one instant
   task=true       all clients run a render task at one instant (see --libraries and after)
-  pin=true        and it runs as under 'realmfs pin'
+  only=N          or only N of them do
+  tasks=RATE      run such tasks at random times
+  pin=true        tasks run as under 'realmfs pin'
+  publish=true    the job's --catalog gets a new file just before the phase
   pulse=DURATION  this often, all clients hold writes that they have not confirmed
   whole=true      and the whole farm's directory is then snapshotted
   republish=true  or instead, all have just read an asset, which is then replaced
@@ -101,14 +110,16 @@ const PhaseHelp = `A phase is NAME,for=DURATION and any of these. Rates are a se
 func ParsePhase(text string) (p Phase, err error) {
 	parts := strings.Split(text, ",")
 	p.Name = parts[0]
-	rates := map[string]*float64{"saves": &p.Saves, "reads": &p.Reads, "snapshots": &p.Snapshots}
-	counts := map[string]*int{"burst": &p.Burst, "launch": &p.Launch, "pause": &p.Pause}
-	switches := map[string]*bool{"whole": &p.Whole, "task": &p.Task, "pin": &p.Pin, "republish": &p.Republish}
+	rates := map[string]*float64{"saves": &p.Saves, "reads": &p.Reads, "snapshots": &p.Snapshots, "tasks": &p.Tasks}
+	counts := map[string]*int{"burst": &p.Burst, "launch": &p.Launch, "pause": &p.Pause, "only": &p.Only}
+	switches := map[string]*bool{"whole": &p.Whole, "task": &p.Task, "pin": &p.Pin, "republish": &p.Republish, "publish": &p.Publish}
 	times := map[string]*time.Duration{"for": &p.For, "pulse": &p.Pulse}
 	for _, part := range parts[1:] {
 		switch key, value, _ := strings.Cut(part, "="); {
 		case part == "saves=max":
 			p.Saturate = true
+		case key == "size":
+			p.Size, err = strconv.ParseInt(value, 10, 64)
 		case switches[key] != nil:
 			*switches[key], err = strconv.ParseBool(value)
 		case rates[key] != nil:
@@ -129,8 +140,11 @@ func ParsePhase(text string) (p Phase, err error) {
 
 // Validate returns why a plan cannot be carried out, or nil.
 func (p *Plan) Validate() error {
-	if p.Clients < 1 || p.Lanes < 1 || p.MountEvery < 0 || p.Size < 2*history.CellSize || p.Size > 64<<20 || len(p.Phases)*len(p.Mix) == 0 {
+	if p.Clients < 1 || p.Lanes < 1 || p.MountEvery < 0 || !isFrameSize(p.Size) || len(p.Phases)*len(p.Mix) == 0 {
 		return errors.New("a farm needs a client, a lane, a phase, a way to save, and frames of 32 bytes to 64 MiB")
+	}
+	if p.Chunk != 0 && !isFrameSize(p.Chunk) {
+		return errors.New("a write must have 32 bytes to 64 MiB")
 	}
 	for _, way := range p.Mix {
 		if ways[way] == nil {
@@ -138,16 +152,16 @@ func (p *Plan) Validate() error {
 		}
 	}
 	for _, phase := range p.Phases {
-		switch sum := phase.Saves + phase.Reads + phase.Snapshots; {
-		case phase.For <= 0 || min(phase.Saves, phase.Reads, phase.Snapshots) < 0 || math.IsNaN(sum) || sum > 1e7 ||
-			min(phase.Burst, phase.Launch, phase.Pause) < 0:
+		switch sum := phase.Saves + phase.Reads + phase.Snapshots + phase.Tasks; {
+		case phase.For <= 0 || min(phase.Saves, phase.Reads, phase.Snapshots, phase.Tasks) < 0 || math.IsNaN(sum) || sum > 1e7 ||
+			min(phase.Burst, phase.Launch, phase.Pause, phase.Only) < 0 || phase.Size != 0 && !isFrameSize(phase.Size):
 			return fmt.Errorf("the phase %s needs a length, and rates and counts that make sense", phase.Name)
 		case phase.Pulse == 0 && (phase.Whole || phase.Republish || phase.Pause > 0), phase.Pulse != 0 && (phase.Pulse < 2*time.Second || phase.Pulse >= phase.For):
 			return fmt.Errorf("in the phase %s, whole, republish and pause need a pulse, of at least 2s and shorter than the phase", phase.Name)
 		case phase.Republish && (phase.Whole || phase.Pause > 0 && phase.For-phase.Pulse > longestExcused):
 			return fmt.Errorf("the phase %s republishes, so it cannot have whole, or a pause of over %v", phase.Name, longestExcused)
-		case phase.Pin && !phase.Task:
-			return fmt.Errorf("in the phase %s, pin needs task", phase.Name)
+		case phase.Pin && !phase.Task && phase.Tasks == 0, phase.Only > 0 && !phase.Task, phase.Publish && p.Job.Catalog == 0:
+			return fmt.Errorf("in the phase %s, pin needs task or tasks, only needs task, and publish needs a --catalog", phase.Name)
 		case phase.Pause > p.Clients/2:
 			return fmt.Errorf("the phase %s pauses more than half of the clients", phase.Name)
 		}
@@ -157,6 +171,8 @@ func (p *Plan) Validate() error {
 	}
 	return nil
 }
+
+func isFrameSize(size int64) bool { return size >= 2*history.CellSize && size <= 64<<20 }
 
 // ReadPlan reads the plan that Load left in a directory.
 func ReadPlan(dir string) (*Plan, error) {
@@ -248,6 +264,7 @@ func (p *Plan) away(client int, start, end time.Time) bool {
 const (
 	snapshotStream = math.MaxUint64 - iota
 	assetStream
+	taskStream
 )
 
 func (p *Plan) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(p.Seed, stream)) }

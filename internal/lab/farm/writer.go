@@ -1,6 +1,7 @@
 package farm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -90,6 +91,7 @@ type writer struct {
 	random *rand.Rand
 	id     history.WriterID
 	cells  int // In a frame.
+	chunk  int // The most cells in one write of a frame, or 0.
 	calls  int
 	failed bool
 
@@ -164,7 +166,9 @@ func (w *writer) someFrame() string { return w.frames[w.random.IntN(len(w.frames
 
 func (w *writer) stream(name string) {
 	w.open(history.Rewrite, name)
-	w.write(0, w.cells)
+	for at, step := 0, cmp.Or(w.chunk, w.cells); at < w.cells; at += step {
+		w.write(at, min(step, w.cells-at))
+	}
 	w.close()
 }
 

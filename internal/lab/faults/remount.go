@@ -36,9 +36,6 @@ func (p *play) remount(ctx context.Context, node local.Node, upgraded bool) (pau
 	if !upgraded {
 		args[0] = cmp.Or(p.config.OldRelease, args[0])
 	}
-	if pid, _ := p.Process(node); node.Index == containedMount {
-		args = append([]string{"nsenter", "--pid", "--target", fmt.Sprint(pid)}, args...)
-	}
 	output, err := exec.CommandContext(ctx, args[0], args[1:]...).CombinedOutput()
 	if err != nil {
 		return 0, fmt.Errorf("realmfs remount: %w: %s", err, output)

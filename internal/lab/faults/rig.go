@@ -115,9 +115,6 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 		cmd.Args = append(cmd.Args, r.cacheFlags(node)...)
 		cmd.Args = append(cmd.Args, "--read-leases", "--no-read-leases="+strconv.FormatBool(r.config.NoReadLeases))
 		r.keepAtHome(node, cmd)
-		if node.Index == containedMount {
-			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
-		}
 		if r.config.Operator && r.config.TLS {
 			cmd.Args = append(cmd.Args, "--credential", r.credentialFile(node.String()))
 		}

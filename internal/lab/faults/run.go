@@ -102,8 +102,6 @@ const (
 
 const (
 	mounts = 3 // Without the render node's.
-	// containedMount runs in a pid namespace of its own, as in a container, so it cannot see who calls it.
-	containedMount = 1
 	// healLimit is how long a cluster gets to be healthy once faults have ended.
 	healLimit = 2 * time.Minute
 	// freeLimit is how long it gets to free everything that has been deleted.
@@ -222,6 +220,8 @@ func (r *rig) torture(ctx context.Context) error {
 		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds),
 		"--locks="+strconv.FormatBool(r.config.Harsh), "--wide="+strconv.FormatBool(r.config.Wide), "--scenarios="+strconv.FormatBool(r.config.Scenarios),
 		"--tasks="+strconv.FormatBool(r.config.Tasks), "--features="+strconv.FormatBool(r.config.Features), "--light="+strconv.FormatBool(r.config.Light))
+	// The load's processes have other ids than the mounts know them by, as in a render container. The audit and the operator's commands do not.
+	load.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
 	if err := load.Start(); err != nil {
 		return err
 	}
@@ -286,17 +286,9 @@ func (r *rig) finish(ctx context.Context) {
 	r.auditing.Store(true)
 	r.each(r.Nodes(local.Mount), r.Stop)
 	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })
-	audit := func(args ...string) bool {
-		limited, cancel := context.WithTimeout(ctx, healLimit)
-		defer cancel()
-		err := r.onMounts(limited, args...).Run()
-		if err != nil && ctx.Err() == nil {
-			r.alarm(recovery, "the final %s failed: %v", args[0], err)
-		}
-		return err == nil
-	}
-	if !audit("audit", "--record", r.record("audit"), "--features="+strconv.FormatBool(r.config.Features)) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) ||
-		!r.await(ctx, history.Auditing, 0, r.recordDeeds) || !audit("clear") {
+	audit := func(args ...string) bool { return r.finally(ctx, args...) }
+	if !audit("audit", "--record", r.record("audit"), "--features="+strconv.FormatBool(r.config.Features), "--readers", strconv.Itoa(auditReaders())) ||
+		!r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) || !r.await(ctx, history.Auditing, 0, r.recordDeeds) || !audit("clear") {
 		return
 	}
 	if r.backup.end != 0 && (!r.restoreBackup(ctx) || !audit("clear")) {

@@ -48,6 +48,9 @@ type Report struct {
 	Excused    map[string]int `json:"excused_errors"` // By errno.
 	// SlowestSnapshot is the longest request while only other clients were faulted.
 	SlowestSnapshot time.Duration `json:"slowest_snapshot_ns"`
+	// CalmWait and MinorityWait show how near the run came to the two limits of a wait.
+	CalmWait     Wait `json:"calm_wait"`
+	MinorityWait Wait `json:"minority_wait"`
 }
 
 // What Report.Checked counts.
@@ -258,6 +261,8 @@ func (v Violation) String() string {
 func (r *Report) Add(other *Report) {
 	r.Violations = append(r.Violations, other.Violations...)
 	r.SlowestSnapshot = max(r.SlowestSnapshot, other.SlowestSnapshot)
+	r.CalmWait.note(other.CalmWait)
+	r.MinorityWait.note(other.MinorityWait)
 	add := func(to *map[string]int, from map[string]int) {
 		if *to == nil {
 			*to = map[string]int{}
@@ -288,6 +293,8 @@ func (r *Report) Print(to io.Writer) error {
 	if r.SlowestSnapshot > 0 {
 		fmt.Fprintf(&text, "Slowest snapshot while only other clients were faulted: %v\n", r.SlowestSnapshot.Round(time.Millisecond))
 	}
+	r.CalmWait.print(&text, calmLimit)
+	r.MinorityWait.print(&text, minorityLimit)
 	for _, v := range r.Violations {
 		fmt.Fprintln(&text, v)
 	}

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -13,6 +15,24 @@ const (
 	// minorityLimit is the longest while one meta and one store are faulted too.
 	minorityLimit = 20 * time.Second
 )
+
+// Wait is the longest that counted against a limit.
+type Wait struct {
+	Length time.Duration `json:"ns"`
+	Call   string        `json:"call,omitempty"`
+}
+
+func (w *Wait) note(other Wait) {
+	if other.Length > w.Length {
+		*w = other
+	}
+}
+
+func (w *Wait) print(to io.Writer, limit time.Duration) {
+	if w.Length > 0 {
+		fmt.Fprintf(to, "Longest wait under the limit of %v: %v, for %s\n", limit, w.Length.Round(time.Millisecond), w.Call)
+	}
+}
 
 // holds returns when a mount may keep others from writing its files: while it is
 // faulted, but if it is silent, only until it has to be fenced.
@@ -73,7 +93,7 @@ func (j *judge) judgeDelay(e *Event, holders ...string) {
 	}
 	notCalm, notMinor := f.troubles(e.Mount)
 	took := span{e.Start, e.End}.length()
-	if e.Kind != Snapshot && took <= calmLimit {
+	if e.Kind != Snapshot && took <= min(calmLimit, j.report.CalmWait.Length) {
 		return
 	}
 	for _, holder := range slices.Concat(holders, j.holdersBefore(e)) {
@@ -88,7 +108,10 @@ func (j *judge) judgeDelay(e *Event, holders ...string) {
 		j.report.Checked[CheckedDespite]++
 		j.report.SlowestSnapshot = max(j.report.SlowestSnapshot, took)
 	}
-	if calm := notCalm.longestGap(e.Start, e.End); calm > calmLimit {
+	calm, minor := notCalm.longestGap(e.Start, e.End), notMinor.longestGap(e.Start, e.End)
+	j.report.CalmWait.note(Wait{calm, e.String()})
+	j.report.MinorityWait.note(Wait{minor, e.String()})
+	if calm > calmLimit {
 		promise := Progress
 		if others {
 			promise = "P5"
@@ -100,7 +123,7 @@ func (j *judge) judgeDelay(e *Event, holders ...string) {
 			ids = "B8 Y2"
 		}
 		j.breached(breach{promise, ids, e.Kind}, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
-	} else if minor := notMinor.longestGap(e.Start, e.End); minor > minorityLimit {
+	} else if minor > minorityLimit {
 		j.breached(breach{Progress, "Y1 O3", e.Kind}, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
 	}
 }

@@ -1,27 +1,25 @@
 package hostile
 
 import (
-	"log/slog"
 	"slices"
 	"syscall"
 	"testing"
 
-	"github.com/realmfs/realmfs/client/sitecache"
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 func TestACacheMayCallTheseMethodsOnly(t *testing.T) {
 	inStudio(t, func(s *studio) {
+		served := s.render().served()
 		s.Net.SetHolder("cache", s.holder(credential.Cache))
-		want := []uint16{wire.Hello.ID, wire.Leader.ID, wire.Heartbeat.ID, wire.Roster.ID, wire.Read.ID, wire.PermitCheck.ID}
+		want := []uint16{wire.Hello.ID, wire.Leader.ID, wire.Heartbeat.ID, wire.Roster.ID, wire.Read.ID, wire.PermitCheck.ID, wire.ReadBlob.ID, wire.ConfirmEdition.ID, wire.AwaitLead.ID}
 		a := s.render()
-		if got := a.admitted("cache", false); !slices.Equal(got, want) {
+		if got := a.admitted(served, "cache", false); !slices.Equal(got, want) {
 			t.Errorf("a cache may call %v, not %v", got, want)
 		}
-		if got := a.admitted("cache", true); slices.ContainsFunc(got, func(id uint16) bool { return !slices.Contains(want, id) }) {
+		if got := a.admitted(served, "cache", true); slices.ContainsFunc(got, func(id uint16) bool { return !slices.Contains(want, id) }) {
 			t.Errorf("through a relay, a cache may call %v", got)
 		}
 	})
@@ -37,12 +35,7 @@ func (a *attacker) permitted() *pb.Version {
 
 func TestACacheGivesNothingWithoutAPermit(t *testing.T) {
 	inStudio(t, func(s *studio) {
-		s.Net.SetHolder("cache", s.holder(credential.Cache))
-		cache, err := sitecache.Start(s.ctx, sitecache.Config{
-			Network: s.Net.Node("cache"), Listen: "cache", Metas: sim.Names(s.Metas), Dir: t.TempDir(), Bytes: 16 << 20, Log: slog.New(slog.DiscardHandler),
-		})
-		s.ok(err)
-		defer cache.Close()
+		defer s.startCache().Close()
 		reader, outsider := s.render(), s.attacker("outsider", s.holder(credential.Render, far))
 		version := reader.permitted()
 		read := func(a *attacker, version *pb.Version, warm bool) ([]byte, error) {

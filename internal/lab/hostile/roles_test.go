@@ -3,6 +3,7 @@ package hostile
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -22,9 +23,25 @@ import (
 
 const relay = 3
 
+// served tries every id there is, and returns those that a meta node or a store has a method for.
+func (a *attacker) served() (methods []uint16) {
+	for id := range math.MaxUint16 + 1 {
+		knows := func(address string) bool {
+			reply, err := a.Net.Node("prober").Call(a.ctx, address, wire.Request{Method: uint16(id), Message: []byte{0xff}})
+			var failure pb.Failure
+			a.ok(err, proto.Unmarshal(reply.Message, &failure))
+			return failure.Code != pb.Failure_UNKNOWN_METHOD
+		}
+		if knows(a.Metas[0].Name) || knows(a.cluster.Store(1).Address) {
+			methods = append(methods, uint16(id))
+		}
+	}
+	return methods
+}
+
 // admitted returns the methods, at a meta node or a store, that get past the first gate.
-func (a *attacker) admitted(node string, relayed bool) (methods []uint16) {
-	for method := range uint16(4096) {
+func (a *attacker) admitted(served []uint16, node string, relayed bool) (methods []uint16) {
+	for _, method := range served {
 		for _, address := range []string{a.Metas[0].Name, a.cluster.Store(1).Address} {
 			// No request can be decoded from this, and the gate comes before that.
 			request := wire.Request{Method: method, Message: []byte{0xff}}
@@ -50,16 +67,16 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	reading := []uint16{
 		wire.Hello.ID, wire.Leader.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID, wire.RenewAtOnce.ID,
-		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.Glance.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
+		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.Glance.ID, wire.LastParent.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
-		wire.Subtree.ID, wire.DirSizes.ID, wire.FindPin.ID, wire.HoldPins.ID,
+		wire.Subtree.ID, wire.Edition.ID, wire.ReadBlob.ID, wire.DirSizes.ID, wire.FindPin.ID, wire.HoldPins.ID,
 	}
-	reading = append(reading, wire.Unreachable.ID)
+	reading = append(reading, wire.Unreachable.ID, wire.NoteTask.ID, wire.AwaitLead.ID)
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Recall.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
-	render = append(render, wire.DeleteMarker.ID)
+	render = append(render, wire.DeleteMarker.ID, wire.Take.ID, wire.Input.ID)
 	supervisor := append(slices.Clone(render),
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Arrival.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Top.ID, wire.Deeds.ID)
-	supervisor = append(supervisor, wire.UpgradeStatus.ID)
+	supervisor = append(supervisor, wire.UpgradeStatus.ID, wire.Tasks.ID)
 	administrator := append(slices.Clone(supervisor),
 		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, compareReplicas, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
@@ -67,6 +84,10 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	administrator = append(administrator, wire.ChangeBackups.ID, wire.StoreNote.ID, wire.ReadCut.ID)
 	administrator = append(administrator, wire.SetCoding.ID, wire.FindStripe.ID, preferReplica)
 	inStudio(t, func(s *studio) {
+		served := s.render().served()
+		if !slices.Contains(served, wire.Vacancy.ID) {
+			t.Fatalf("the servers seem to have only %v", served)
+		}
 		reader := s.holder(credential.Render)
 		reader.ReadOnly = true
 		for i, c := range []struct {
@@ -81,10 +102,10 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		} {
 			node := fmt.Sprint("caller", i)
 			a := s.attacker(node, c.holder)
-			if got, want := a.admitted(node, false), slices.Sorted(slices.Values(c.want)); !slices.Equal(got, want) {
+			if got, want := a.admitted(served, node, false), slices.Sorted(slices.Values(c.want)); !slices.Equal(got, want) {
 				t.Errorf("%+v may call\n%v, not\n%v", c.holder, got, want)
 			}
-			if got := a.admitted(node, true); len(got) == 0 || slices.ContainsFunc(got, func(id uint16) bool { return !slices.Contains(c.want, id) }) {
+			if got := a.admitted(served, node, true); len(got) == 0 || slices.ContainsFunc(got, func(id uint16) bool { return !slices.Contains(c.want, id) }) {
 				t.Errorf("through a relay, %+v may call %v", c.holder, got)
 			}
 		}

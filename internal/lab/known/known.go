@@ -6,7 +6,7 @@
 //	}
 //
 // The test is not skipped. It runs in a process of its own, since a bug may
-// crash or hang it, and tools/testreport lists what became of it. To see the
+// crash or hang it, and scripts/test lists what became of it. To see the
 // failure itself, run it with REALMFS_KNOWN_BUG set to the name.
 package known
 
@@ -25,6 +25,9 @@ import (
 // variable names the bug whose test this process runs as if it had no mark.
 const variable = "REALMFS_KNOWN_BUG"
 
+// racyVariable, if set, has RacyBug try its tests.
+const racyVariable = "REALMFS_RACY_BUGS"
+
 // limit is how long a marked test may take. One that hangs has failed.
 var limit = 8 * time.Minute
 
@@ -35,6 +38,7 @@ const (
 	hung      outcome = "showed, as a hang"
 	notShown  outcome = "did not show"
 	undecided outcome = "could not be set up"
+	notTried  outcome = "is left to scripts/test -racy"
 )
 
 // Bug runs a test that always fails because of the named bug. If it passes, or
@@ -50,9 +54,14 @@ func Bug(t *testing.T, name string, test func(*testing.T)) {
 }
 
 // RacyBug runs a test that shows the named bug only when the timing allows. It
-// never makes t fail.
+// can never make t fail, and so is tried only by scripts/test -racy, or for the
+// bug that REALMFS_KNOWN_BUG names. Prefer a test that forces the race, and Bug.
 func RacyBug(t *testing.T, name string, test func(*testing.T)) {
 	t.Helper()
+	if os.Getenv(racyVariable) == "" && os.Getenv(variable) != name {
+		t.Attr("known-bug", name+" "+string(notTried))
+		return
+	}
 	run(t, name, test)
 }
 
@@ -65,7 +74,7 @@ func run(t *testing.T, name string, test func(*testing.T)) (outcome, string) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
-	child := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run", only(t.Name()))
+	child := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run", Only(t.Name()))
 	child.Env = append(os.Environ(), variable+"="+name)
 	// The whole group is told to end, so that a script can stop its cluster.
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -90,7 +99,7 @@ func run(t *testing.T, name string, test func(*testing.T)) (outcome, string) {
 	return result, "| " + strings.ReplaceAll(output, "\n", "\n| ")
 }
 
-// only returns the pattern that selects just the named test.
-func only(test string) string {
+// Only returns the pattern that selects just the named test.
+func Only(test string) string {
 	return "^" + strings.ReplaceAll(regexp.QuoteMeta(test), "/", "$/^") + "$"
 }

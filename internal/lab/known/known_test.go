@@ -21,7 +21,7 @@ func TestExample(t *testing.T) {
 		limit = time.Second
 	}
 	t.Run("a (sub)test", func(t *testing.T) {
-		map[string]func(*testing.T, string, func(*testing.T)){"certain": Bug, "racy": RacyBug}[mark](t, "example", func(t *testing.T) {
+		map[string]func(*testing.T, string, func(*testing.T)){"certain": Bug, "racy": RacyBug, "untried": RacyBug}[mark](t, "example", func(t *testing.T) {
 			switch action {
 			case "fail":
 				t.Fatal("wrong")
@@ -49,9 +49,13 @@ func TestOnlyACertainBugThatDoesNotShowFails(t *testing.T) {
 		"racy fail":     {shown, false},
 		"racy pass":     {notShown, false},
 		"racy skip":     {undecided, false},
+		"untried crash": {notTried, false},
 	} {
 		cmd := exec.Command(os.Args[0], "-test.v", "-test.run", "^TestExample$")
-		cmd.Env = append(os.Environ(), example+"="+what)
+		cmd.Env = append(os.Environ(), example+"="+what, racyVariable+"=")
+		if strings.HasPrefix(what, "racy") {
+			cmd.Env = append(cmd.Env, racyVariable+"=1")
+		}
 		output, err := cmd.CombinedOutput()
 		if (err != nil) != want.fails || !strings.Contains(string(output), "known-bug example "+string(want.outcome)+"\n") {
 			t.Errorf("%s: got %v and\n%s", what, err, output)

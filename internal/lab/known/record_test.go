@@ -29,14 +29,24 @@ func add(set map[string]bool, pattern *regexp.Regexp, text string) {
 	}
 }
 
-func TestMarksJournalAndKnownIssuesNameTheSameBugs(t *testing.T) {
-	marked, open, listed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+// untested lists the open bugs that no test shows. Their files say why.
+var untested = []string{
+	"farm-that-starts-with-its-metas-drowns-them",
+	"load-waits-for-an-unreachable-writer",
+	"open-waits-for-a-stalled-truncation-after-a-chmod",
+	"signal-interrupts-a-tasks-attribute-call",
+	"stalled-append-holds-up-other-files",
+}
+
+func TestMarksAndJournalNameTheSameBugs(t *testing.T) {
+	marked, open := map[string]bool{}, map[string]bool{}
 	mark, state := regexp.MustCompile(`known\.(?:Racy)?Bug\(t, "([^"]+)"`), regexp.MustCompile(`\*\*State\*\* (Open|Partly)`)
 	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
 		bug, inJournal := strings.CutPrefix(name, "journal/bug-")
 		switch {
 		case inJournal && state.MatchString(read(t, name)):
-			open[strings.TrimSuffix(bug, ".md")] = true
+			bug = strings.TrimSuffix(bug, ".md")
+			open[bug] = !slices.Contains(untested, bug)
 		case strings.HasSuffix(name, "_test.go"):
 			add(marked, mark, read(t, name))
 		case path.Dir(path.Dir(name)) == "internal/lab/e2e/reproducers/testdata" && path.Base(name) == "run":
@@ -47,15 +57,11 @@ func TestMarksJournalAndKnownIssuesNameTheSameBugs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	issues, _, _ := strings.Cut(read(t, "README.md"), "\n### Without a test\n")
-	add(listed, regexp.MustCompile(`\(journal/bug-(.+?)\.md\)`), issues)
-
 	all := maps.Clone(marked)
 	maps.Copy(all, open)
-	maps.Copy(all, listed)
 	for _, bug := range slices.Sorted(maps.Keys(all)) {
-		if !marked[bug] || !open[bug] || !listed[bug] {
-			t.Errorf("%s: a test is marked: %v; open in the journal: %v; in the README: %v", bug, marked[bug], open[bug], listed[bug])
+		if marked[bug] != open[bug] {
+			t.Errorf("%s: a test is marked: %v; open in the journal, with a test: %v", bug, marked[bug], open[bug])
 		}
 	}
 }

@@ -22,6 +22,11 @@ import (
 // binDir holds the program for as long as Main runs.
 var binDir string
 
+// leasesVariable gives every mount and client read leases, unless it is set already. If it is
+// set and empty, they have their default, which is none. scripts/test runs the tests both ways.
+// So a test that needs leases must ask for them, as with local.Options.ReadLeases.
+const leasesVariable = "REALMFS_READ_LEASES"
+
 // Main runs a package's tests, and then removes the program that they shared.
 func Main(m *testing.M) {
 	var err error
@@ -32,7 +37,9 @@ func Main(m *testing.M) {
 	defer os.RemoveAll(binDir)
 	// Under the race detector, every command would otherwise sleep a second at exit.
 	_ = os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
-	_ = os.Setenv("REALMFS_READ_LEASES", "1") // No test stops a clock, and most run on virtual machines.
+	if _, chosen := os.LookupEnv(leasesVariable); !chosen {
+		_ = os.Setenv(leasesVariable, "1")
+	}
 	m.Run()
 }
 
@@ -75,8 +82,12 @@ func Binary(t testing.TB) string {
 }
 
 // NextBinary returns the path of a made-up next release, which has the next format level.
+// REALMFS_TEST_NEXT_BINARY names one that is built already.
 func NextBinary(t testing.TB) string {
 	t.Helper()
+	if path := os.Getenv("REALMFS_TEST_NEXT_BINARY"); path != "" {
+		return path
+	}
 	if err := buildNext(); err != nil {
 		t.Fatal(err)
 	}
@@ -146,15 +157,21 @@ func Dir(t testing.TB) string {
 	return dir
 }
 
-var crash = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE).{0,1000}.{0,1000}.{0,1000}`)
+var crash = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE|SIG[A-Z]+: ).{0,1000}.{0,1000}.{0,1000}`)
 
 // Adopt stops whatever cluster is in dir when the test ends, and fails the test
-// if a node crashed or raced. The logs are shown if the test has failed.
+// if a node crashed or raced. The logs are shown if the test has failed. The summary of
+// tools/runtests looks for the words about a dead node.
 func Adopt(t testing.TB, dir string) {
 	t.Cleanup(func() {
 		cluster, err := local.Open(dir)
 		if err != nil {
 			return // The test never got as far as starting one.
+		}
+		for _, node := range cluster.Nodes() {
+			if pid, _ := cluster.Process(node); pid == 0 && t.Failed() {
+				t.Logf("%s was dead when the test ended, perhaps on purpose:\n%s", node, cluster.LogTail(node, 4))
+			}
 		}
 		if err := cluster.Down(); err != nil {
 			t.Error(err)
@@ -162,7 +179,7 @@ func Adopt(t testing.TB, dir string) {
 		for _, node := range cluster.Nodes() {
 			log, _ := os.ReadFile(cluster.LogPath(node))
 			if found := crash.Find(log); found != nil {
-				t.Errorf("%s:\n%s", node, found)
+				t.Errorf("the log of %s has:\n%s", node, found)
 			}
 		}
 		if t.Failed() {

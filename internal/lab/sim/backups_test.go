@@ -84,11 +84,7 @@ func (c *Cluster) prepareRestore(ctx context.Context, vault vfs.FS, from string,
 	for _, store := range c.Stores {
 		stores = append(stores, store.Name+":7200")
 	}
-	restore := &backups.Restore{Backup: b, Nodes: nodeOf(server), Notes: backups.AskStores(ctx, c.Net.Node("operator"), stores)}
-	if err == nil {
-		restore.AskHolders(ctx, c.Net.Node("operator"))
-	}
-	return restore, err
+	return &backups.Restore{Backup: b, Nodes: nodeOf(server), Notes: backups.AskStores(ctx, c.Net.Node("operator"), stores)}, err
 }
 
 // restoreBackup follows the runbook for separate machines. Each then loses power, since

@@ -58,6 +58,8 @@ type Options struct {
 	ReplaceAfter time.Duration
 	// OutAfter is passed to each meta. It is a minute by default, as in a cluster of 'realmfs up'.
 	OutAfter time.Duration
+	// GradualFrom is passed to each meta.
+	GradualFrom int
 	// Place gives store k its failure domain and capacity. By default each is a domain,
 	// and has its whole disk.
 	Place func(k int) (domain string, capacity int64)
@@ -164,7 +166,7 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 			Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name, Log: c.logger(name),
 			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.seats(len(founders)),
 			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes, HandOverLimit: c.options.HandOverLimit,
-			OutAfter: cmp.Or(c.options.OutAfter, placement.MinOutAfter),
+			OutAfter: cmp.Or(c.options.OutAfter, placement.MinOutAfter), GradualFrom: c.options.GradualFrom,
 		})
 		// One that is removed comes back as a spare.
 		if !errors.Is(err, meta.ErrRemoved) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -36,10 +39,12 @@ func (s *coldStore) forgetStripes(recoded bool, meanwhile func()) {
 	s.must(err)
 }
 
-// refuseCopies lets no store give another a copy or a piece.
-func (s *coldStore) refuseCopies() {
+func (s *coldStore) refuseCopies() { s.refuseCopiesAnd() }
+
+// refuseCopiesAnd lets no store give another a copy or a piece, and makes some other methods fail too.
+func (s *coldStore) refuseCopiesAnd(methods ...uint16) {
 	s.Net.SetHook(func(call simnet.Call) simnet.Fate {
-		if call.Request.Method == wire.PutCopy.ID {
+		if call.Request.Method == wire.PutCopy.ID || slices.Contains(methods, call.Request.Method) {
 			return simnet.Fate{Message: []byte{}}
 		}
 		return simnet.Fate{}
@@ -117,12 +122,14 @@ func TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator(t *testing.T) {
 // forgetStripesAndWipe loses some stores while the metas are away.
 func (s *coldStore) forgetStripesAndWipe(recoded bool, stores ...*Server) {
 	s.fill("/kept", 60, 1000, 2000)
-	s.forgetStripes(recoded, func() {
-		for _, meta := range s.Metas {
-			meta.Kill()
-		}
-		wipeAll(stores...)
-	})
+	s.forgetStripes(recoded, func() { s.wipeWhileMetasAreAway(stores...) })
+}
+
+func (s *coldStore) wipeWhileMetasAreAway(stores ...*Server) {
+	for _, meta := range s.Metas {
+		meta.Kill()
+	}
+	wipeAll(stores...)
 }
 
 func TestParityMakesUpForALostStoreThoughARecoveryForgetsItsStripes(t *testing.T) {
@@ -185,21 +192,107 @@ func TestStripesOfAnEarlierReleaseGetDescriptions(t *testing.T) {
 	})
 }
 
+// findHolderOfData returns a function that gives the store which has since been sent the fewest pieces of data, but some.
+// A store that is taken by its number may have only parity, or no column at all.
+func (s *coldStore) findHolderOfData() func() *Server {
+	sent := make([]atomic.Int64, len(s.Stores))
+	s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		put := &pb.PutCopyRequest{}
+		if call.Request.Method == wire.PutCopy.ID && proto.Unmarshal(call.Request.Message, put) == nil && isPiece(put.Version) && placement.HomeOf(put.Version) != 0 {
+			sent[slices.Index(Names(s.Stores), call.To)].Add(1)
+		}
+		return simnet.Fate{}
+	})
+	return func() *Server {
+		fewest := -1
+		for i := range sent {
+			if count := sent[i].Load(); count > 0 && (fewest < 0 || count < sent[fewest].Load()) {
+				fewest = i
+			}
+		}
+		if fewest < 0 {
+			s.t.Fatal("no piece of data was sent")
+		}
+		return s.Stores[fewest]
+	}
+}
+
 func TestARecoveryIsNotAcceptedWhileItsParityIsNeeded(t *testing.T) {
 	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		holder := s.findHolderOfData()
 		s.forgetStripes(false, func() {
-			s.refuseCopies()
-			for _, meta := range s.Metas {
-				meta.Kill()
-			}
-			wipeAll(s.Stores[0])
+			s.refuseCopiesAnd(wire.Inventory.ID) // Without those lists, no store rebuilds a piece for itself either.
+			s.wipeWhileMetasAreAway(holder())
 		})
 		if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "not accepted") {
 			s.t.Errorf("accepting the recovery gives %v, though nothing that is decoded can be stored", err)
 		}
 		s.Net.SetHook(nil)
 		s.must(s.acceptRecovery(s.ctx))
+		s.checkWhole()
+	})
+}
+
+// Each case keeps the stores from learning that a piece is gone and needed.
+func TestARecoveryIsNotAcceptedBeforeItsParityIsKnownToBeSpare(t *testing.T) {
+	t.Parallel()
+	judges := func(call simnet.Call, about func(*pb.Version) bool) bool {
+		request := &pb.JudgeRequest{}
+		return call.Request.Method == wire.Judge.ID && proto.Unmarshal(call.Request.Message, request) == nil && slices.ContainsFunc(request.Versions, about)
+	}
+	// A shard's first verdict on a stripe that it has forgotten is that it may yet be sealed.
+	var judged sync.Map
+	isJudgedAgain := func(version *pb.Version) bool {
+		_, again := judged.LoadOrStore(version.String(), nil)
+		return again && placement.IsDescription(version)
+	}
+	for name, fails := range map[string]func(simnet.Call) bool{
+		"second verdict": func(call simnet.Call) bool { return judges(call, isJudgedAgain) },
+		"description":    func(call simnet.Call) bool { return judges(call, placement.IsDescription) },
+		"contents": func(call simnet.Call) bool {
+			return judges(call, func(version *pb.Version) bool { return isPiece(version) && !placement.IsDescription(version) }) &&
+				!judges(call, placement.IsDescription)
+		},
+		"holders": func(call simnet.Call) bool { return call.Request.Method == wire.Measure.ID },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+				holder := s.findHolderOfData()
+				s.forgetStripes(false, func() {
+					s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+						// Without copies and lists, no store rebuilds a piece for itself either.
+						if fails(call) || call.Request.Method == wire.PutCopy.ID || call.Request.Method == wire.Inventory.ID {
+							return simnet.Fate{Message: []byte{0xff}}
+						}
+						return simnet.Fate{}
+					})
+					s.wipeWhileMetasAreAway(holder())
+				})
+				if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "yet to be decoded") {
+					s.t.Errorf("accepting the recovery gives %v", err)
+				}
+				s.Net.SetHook(nil)
+				s.must(s.acceptRecovery(s.ctx))
+				s.checkWhole()
+			})
+		})
+	}
+}
+
+// The stores drop the parity while they still cannot make copies, so only the rebuilt pieces have that data.
+func TestPiecesThatWereRebuiltFromDescriptionsNeedNoParity(t *testing.T) {
+	t.Parallel()
+	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		s.forgetStripes(false, func() {
+			s.refuseCopies()
+			s.wipeWhileMetasAreAway(s.Stores[0])
+		})
+		if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "only copies") {
+			s.t.Errorf("accepting the recovery gives %v, though no piece can be copied", err)
+		}
+		time.Sleep(time.Minute)
+		s.Net.SetHook(nil)
 		s.checkWhole()
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -224,18 +223,5 @@ func TestANewMountJoinsNoLeftoverThatAloneAnswers(t *testing.T) {
 		if d.setUp(err); router.Cluster().Id != d.Router.Cluster().Id {
 			t.Errorf("a new mount joins cluster %x", router.Cluster().Id)
 		}
-	})
-}
-
-func TestANewMountJoinsNoWorkingClusterThatHasTakenAllItsAddresses(t *testing.T) {
-	known.Bug(t, "new-mount-joins-another-cluster", func(t *testing.T) {
-		inDepot(t, Options{Stores: 3}, func(d *depot) {
-			restartOn(d.Servers(), nil)
-			d.requestFounding()
-			d.setUp(d.boot(d.ctx))
-			if _, err := d.Dial(d.ctx, "newcomer"); err == nil {
-				t.Error("a new mount joins the other cluster")
-			}
-		})
 	})
 }

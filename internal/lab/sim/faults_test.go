@@ -44,6 +44,13 @@ func TestLanes(t *testing.T) {
 	})
 }
 
+// TestLargeScale is TestFaults with the ways of a large cluster: shards that take events late, and rollbacks that switch gradually.
+func TestLargeScale(t *testing.T) {
+	forSeeds(t, 1, func(t *trial) error {
+		return newFarm(t, func(_ *farm, options *Options) { options.Shards, options.GradualFrom = 10, 1 }).run()
+	})
+}
+
 // TestIndexElsewhere is TestFaults with each store's index outside its data directory.
 func TestIndexElsewhere(t *testing.T) {
 	forSeeds(t, 1, func(t *trial) error {

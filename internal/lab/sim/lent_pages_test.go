@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // mapper returns a client whose reclaims run a function, and a file of it that could be mapped for writing.
@@ -30,7 +32,14 @@ func (s supervised) pauseFor(d time.Duration, nodes ...string) {
 	}
 }
 
-func TestOnlyASilentHolderLeavesAFillWithoutTheLease(t *testing.T) {
+// wantLease is for a file to which the rival has written.
+func (s supervised) wantLease(c *client.Client, file *client.File) {
+	if !file.KeepPages(file.Basis()) || c.HasOtherWriter(file.Node()) {
+		s.t.Error("the fill began without the lease")
+	}
+}
+
+func TestNoFaultLeavesAFillWithoutTheLease(t *testing.T) {
 	for name, away := range map[string]func(supervised) []string{
 		"stores": func(s supervised) []string { return Names(s.Stores) },
 		"metas":  func(s supervised) []string { return Names(s.Metas) },
@@ -43,12 +52,9 @@ func TestOnlyASilentHolderLeavesAFillWithoutTheLease(t *testing.T) {
 				s.rival()
 				s.dirty("x/f", []byte("new"))
 				s.pauseFor(20*time.Second, away(s)...)
-				began := time.Now()
 				s.must(file.BeginFill(s.ctx, nil))
 				defer file.EndFill()
-				if took, unleased := time.Since(began), c.HasUnleasedPages(file.Node()); unleased != (name == "holder") || unleased && took >= 5*time.Second {
-					t.Errorf("the fill began after %v; without the lease: %v", took, unleased)
-				}
+				s.wantLease(c, file)
 			})
 		})
 	}
@@ -74,6 +80,92 @@ func TestOnlyTimeInWhichTheServersWorkEndsAReclaim(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The shard blames a client for the time in which it is away. Its kernel still needs a moment when it is back.
+func TestAClientThatWasAwayFinishesItsReclaim(t *testing.T) {
+	for _, away := range []time.Duration{13 * time.Second, 25 * time.Second} {
+		for name, leave := range map[string]func(supervised){
+			"paused": func(s supervised) { s.pauseFor(away, "mapper") },
+			"cut off": func(s supervised) {
+				s.Net.Isolate("mapper")
+				time.AfterFunc(away, s.Net.Heal)
+			},
+		} {
+			t.Run(name+" "+away.String(), func(t *testing.T) {
+				supervise(t, func(s supervised) {
+					s.write("x/f", "old")
+					var finished atomic.Bool
+					c, file := s.mapper("mapper", func(ctx context.Context) {
+						leave(s)
+						finished.Store(wire.Sleep(ctx, away+2*time.Second) == nil)
+					})
+					s.must(file.BeginFill(s.ctx, nil))
+					file.EndFill()
+					_, next := s.mapper("next", func(context.Context) {})
+					s.must(next.BeginFill(s.ctx, nil))
+					defer next.EndFill()
+					if !finished.Load() {
+						t.Error("the lease went before the pages")
+					}
+					s.wantNoLoss(c)
+				})
+			})
+		}
+	}
+}
+
+// A mount's truncation counts as a fill, and can wait for a page whose fill waits for a cut.
+func TestACutKeepsTheLeaseWithoutWaitingForAReclaim(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		c, file := s.mapper("mapper", func(context.Context) {})
+		_, next := s.mapper("next", func(context.Context) {})
+		s.must(file.BeginFill(s.ctx, nil))
+		filled := make(chan error, 1)
+		go func() { filled <- next.BeginFill(s.ctx, nil) }()
+		time.Sleep(2 * time.Second) // The reclaim now waits for the fill.
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		release, err := c.KeepLeaseAmidReclaim(ctx, file.Node())
+		s.must(err)
+		file.EndFill()
+		if time.Sleep(2 * time.Second); len(filled) > 0 {
+			t.Error("the lease went before the cut was over")
+		}
+		release()
+		s.must(<-filled)
+		next.EndFill()
+	})
+}
+
+func TestAnUnlockReportsAFenceThatComesWhileItReclaimsPages(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		var isSlow atomic.Bool
+		c, file := s.mapper("mapper", func(context.Context) {
+			if isSlow.Load() {
+				time.Sleep(8 * time.Second)
+			}
+		})
+		_, other := s.mapper("other", func(context.Context) {})
+		s.must(file.SetLock(s.ctx, client.Lock{Kind: client.Exclusive, End: 1}))
+		for _, f := range []*client.File{file, other, file} { // An unlock gives up only the leases that others have wanted.
+			s.must(f.BeginFill(s.ctx, nil))
+			f.EndFill()
+		}
+		isSlow.Store(true)
+		ctx, cancel := context.WithTimeout(s.ctx, 20*time.Second)
+		defer cancel()
+		unlocked := make(chan error, 1)
+		go func() { unlocked <- file.SetLock(ctx, client.Lock{Kind: client.Unlocked, End: 1}) }()
+		_, err := admin.Fence(ctx, s.Net.Node("operator"), Names(s.Metas), c.Session())
+		s.must(err)
+		s.wantErrno(<-unlocked, syscall.EIO)
+		if ctx.Err() != nil {
+			t.Error("the unlock has waited for the log of the session that had ended")
+		}
+	})
 }
 
 func TestNoChangeFollowsARefusedWriteBackThatNobodyHasHeardOf(t *testing.T) {
@@ -104,27 +196,25 @@ func TestNoChangeFollowsARefusedWriteBackThatNobodyHasHeardOf(t *testing.T) {
 }
 
 func TestAFreezeEndsNoLeaseWhosePagesAreStillLent(t *testing.T) {
-	for _, nextKnows := range []bool{true, false} {
-		supervise(t, func(s supervised) {
-			s.write("x/f", "old")
-			var reclaimed atomic.Bool
-			c, file := s.mapper("mapper", func(context.Context) { reclaimed.Store(true) })
-			s.must(file.BeginFill(s.ctx, nil))
-			file.EndFill()
-			frozen, err := (*client.Frozen)(nil), client.ErrBusy
-			for ; errors.Is(err, client.ErrBusy); frozen, err = c.Freeze(map[uint64]*client.File{1: file}, nextKnows) {
-				time.Sleep(time.Millisecond)
-			}
-			s.must(err)
-			frozen.Thaw()
-			if reclaimed.Load() == nextKnows {
-				t.Errorf("the next program knows of lent pages: %v, and they are reclaimed: %[1]v", nextKnows)
-			}
-			if s.write("x/f", "new"); !reclaimed.Load() {
-				t.Error("another client has written the file with no reclaim")
-			}
-		})
-	}
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		var reclaimed atomic.Bool
+		c, file := s.mapper("mapper", func(context.Context) { reclaimed.Store(true) })
+		s.must(file.BeginFill(s.ctx, nil))
+		file.EndFill()
+		frozen, err := (*client.Frozen)(nil), client.ErrBusy
+		for ; errors.Is(err, client.ErrBusy); frozen, err = c.Freeze(map[uint64]*client.File{1: file}) {
+			time.Sleep(time.Millisecond)
+		}
+		s.must(err)
+		frozen.Thaw()
+		if reclaimed.Load() {
+			t.Error("the freeze has reclaimed the lent pages")
+		}
+		if s.write("x/f", "new"); !reclaimed.Load() {
+			t.Error("another client has written the file with no reclaim")
+		}
+	})
 }
 
 type endlessCall struct{}
@@ -147,9 +237,7 @@ func TestAnOutageBesideAStalledWriteLeavesNoFillWithoutTheLease(t *testing.T) {
 			waited <- err
 		}()
 		s.must(file.BeginFill(s.ctx, nil))
-		if c.HasUnleasedPages(file.Node()) {
-			t.Error("the fill began without the lease")
-		}
+		s.wantLease(c, file)
 		file.EndFill()
 		_, err = log.Write(s.ctx, client.Write{Data: []byte("er"), Offset: 3, Call: endlessCall{}})
 		s.must(err, <-waited)
@@ -210,5 +298,36 @@ func TestAMapperThatDiesSpoilsOnlyWhatItHasWritten(t *testing.T) {
 				t.Errorf("it has written: %v, and the file is unfinished: %v (%v)", writes, attr.Writing, err)
 			}
 		})
+	}
+}
+
+func TestAReaderOfPagesSpoilsAFileOnlyOnceItHasChangedIt(t *testing.T) {
+	for _, writes := range []bool{false, true} {
+		for _, keepsLease := range []bool{false, true} {
+			supervise(t, func(s supervised) {
+				s.write("x/f", "old")
+				read := func(name string) *client.File {
+					c := s.Connect(name)
+					c.OnReclaim(func(context.Context, client.Node) {})
+					file, err := c.FS().Open(s.ctx, "x/f", os.O_RDWR, 0)
+					s.must(err)
+					s.must(file.BeginFill(client.MayOnlyRead(s.ctx), nil))
+					file.EndFill()
+					return file
+				}
+				file := read("reader")
+				if writes {
+					s.must(s.writeBack(file, 0, "new"), file.Sync(s.ctx))
+				}
+				if !keepsLease {
+					read("next")
+				}
+				s.wantBeingWritten("x/f", writes)
+				s.Net.Pause("reader")
+				defer s.Net.Resume("reader")
+				time.Sleep(2 * wire.FenceAfter)
+				s.wantBeingWritten("x/f", writes)
+			})
+		}
 	}
 }

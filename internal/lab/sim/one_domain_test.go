@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -174,4 +175,22 @@ func TestSavesAreRefusedOnceOnlyOneOfThreeDomainsHasRoom(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSpellingsOfARackAreOneDomain(t *testing.T) {
+	t.Parallel()
+	typed := []string{"rack3", "Rack3", "RACK 3\r", "rack1", "rack2"}
+	withColdStore(t, Options{Stores: len(typed), Shards: 1, Place: func(k int) (string, int64) { return typed[k], 0 }}, func(s *coldStore) {
+		s.fill("/a", 20, 100, 9000)
+		report, err := s.status(s.ctx)
+		s.must(err)
+		domains := map[string]int{}
+		for _, store := range report.Stores {
+			domains[store.Domain]++
+		}
+		rack, err := admin.SelectStores(s.ctx, s.Net.Node("operator"), Names(s.Metas), admin.Selection{Domain: "rACK3 "})
+		if s.must(err); len(domains) != 3 || len(rack.IDs) != 3 || !report.Healthy || !report.SafeToStop([]string{"rack 3"}).Safe {
+			s.t.Errorf("the domains are %v, the rack has %d stores, and the problems are %q", domains, len(rack.IDs), report.Problems)
+		}
+	})
 }

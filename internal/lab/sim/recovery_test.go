@@ -93,8 +93,9 @@ func (c *Cluster) acceptRecovery(ctx context.Context) error {
 	return c.deleteRemains(ctx)
 }
 
+// acceptAndKeepRemains leaves it to its caller to judge what is lost. Old disks name data that has since been deleted.
 func (c *Cluster) acceptAndKeepRemains(ctx context.Context) error {
-	_, err := admin.AcceptRecovery(ctx, c.Net.Node("operator"), Names(c.Metas))
+	_, err := admin.AcceptRecovery(ctx, c.Net.Node("operator"), Names(c.Metas), admin.AcceptOptions{MissingData: true})
 	return err
 }
 

@@ -413,7 +413,7 @@ func TestAnAcceptedRecoveryKeepsTheLastBackupUntilThereIsAnother(t *testing.T) {
 				s, backedUp := newBackupScene(ctx, c, must)
 				time.Sleep(5 * time.Second)
 				recoverFrom(old, true)
-				report, err := admin.AcceptRecoveryKeepingBackups(ctx, c.Net.Node("operator"), Names(c.Metas))
+				report, err := admin.AcceptRecovery(ctx, c.Net.Node("operator"), Names(c.Metas), admin.AcceptOptions{KeepBackups: true})
 				if must(err); !report.Accepted || !report.AwaitsBackup {
 					t.Fatalf("the recovery is %+v", report)
 				}

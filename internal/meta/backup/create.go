@@ -87,7 +87,11 @@ func Create(ctx context.Context, network wire.Network, metas []string, options O
 	backup := w.manifest.Backup
 	report := &Report{Number: backup.Position, Time: time.Unix(0, backup.Time).UTC(), Path: w.Files.PathJoin(w.To, nameOf(backup)), Expired: []uint64{}}
 	partial := report.Path + partialSuffix
-	if err := w.write(ctx, partial); err != nil {
+	err = w.write(ctx, partial)
+	if err == nil {
+		err = awaitBackupNoted(ctx, network, w.manifest)
+	}
+	if err != nil {
 		w.abandon(ctx)
 		return nil, errors.Join(err, w.Files.RemoveAll(partial))
 	}
@@ -102,11 +106,6 @@ func Create(ctx context.Context, network wire.Network, metas []string, options O
 	for _, part := range w.manifest.Parts {
 		report.Bytes += part.Bytes
 	}
-	// After a recovery only the stores know of the backup. It is whole even if they cannot be asked, so that is no failure.
-	isNoted := func(note *pb.StoreNote) bool {
-		return max(note.Backups.GetPosition(), note.Repaired.GetPosition()) >= kept.Position
-	}
-	askUntil(ctx, network, w.manifest.Stores, func(notes Notes) bool { return len(notes) == 0 || notes.mostAre(isNoted) })
 	if err := w.supersede(ctx, kept, report, status.Recovery.GetPending()); err != nil {
 		return nil, fmt.Errorf("the backup in %s is complete, but older ones could not be cleared away: %w", report.Path, err)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ import (
 
 // notesLimit outlasts the wait of a store that has just started, and finds no meta node.
 const notesLimit = 10 * time.Second
+
+// ErrNotNoted is why Create fails while most stores are away.
+var ErrNotNoted = errors.New("more than half of the stores must note a backup")
 
 // Notes holds what each store remembers, by its name. It is nil for one that has not told.
 type Notes map[string]*pb.StoreNote
@@ -90,6 +94,22 @@ func AwaitLevels(ctx context.Context, network wire.Network, metas []string, leve
 	})
 }
 
+// awaitBackupNoted comes before a backup is complete. After a recovery only the stores know of it,
+// and accepting that recovery would expire a backup of which they do not.
+func awaitBackupNoted(ctx context.Context, network wire.Network, manifest *pb.BackupManifest) error {
+	noted := func(note *pb.StoreNote) bool {
+		return note.GetCluster() == manifest.Roster.Id && wire.KeptBackup(note.Backups, manifest.Backup.Position) != nil
+	}
+	enough := func(notes Notes) bool { return len(notes) == 0 || notes.mostAre(noted) }
+	notes := askUntil(ctx, network, manifest.Stores, enough)
+	if enough(notes) {
+		return nil
+	}
+	unaware := slices.DeleteFunc(slices.Clone(manifest.Stores), func(address string) bool { return noted(notes[address]) })
+	return fmt.Errorf("%w, but %d of %d have not within %v, such as %s: start those, or remove them if they are gone for good",
+		ErrNotNoted, len(unaware), len(notes), notesLimit, strings.Join(unaware[:min(len(unaware), 5)], ", "))
+}
+
 func revokes(serial uint64) func(*pb.StoreNote) bool {
 	return func(note *pb.StoreNote) bool { return slices.Contains(note.GetRevoked(), serial) }
 }
@@ -158,12 +178,12 @@ func AnyRestorable(ctx context.Context, network wire.Network, metas []string) (b
 		return false, err
 	}
 	notes := AskStores(ctx, network, storesOf(status))
-	anyList := false // Otherwise the stores were away when the first backup was made, if one was.
+	anyList := false // An earlier release could make a first backup that no store noted.
 	for _, note := range notes {
-		if wire.LastBackup(note.GetBackups()) != nil {
+		if len(note.GetBackups().GetKept()) > 0 { // One that is noted as incomplete may have been completed just after.
 			return true, nil
 		}
 		anyList = anyList || note.GetBackups() != nil
 	}
-	return (!notes.mostHaveTold() || !anyList) && status.Backups.GetPosition() != 0, nil
+	return len(notes) > 0 && !notes.mostHaveTold() || !anyList && status.Backups.GetPosition() != 0, nil
 }

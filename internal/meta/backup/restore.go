@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/realmfs/realmfs/internal/meta/replica"
-	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -28,9 +27,7 @@ type Restore struct {
 	*Backup
 	Nodes []Node
 	Notes Notes
-	// ByAddress has what is known of the stores that the manifest or the notes name. See AskHolders.
-	ByAddress Notes
-	// AcceptMissingData allows a backup that has expired, or has gone without repair through the loss of stores.
+	// AcceptMissingData allows a backup that has expired.
 	AcceptMissingData bool
 	// SetAside allows nodes that still have metadata.
 	SetAside bool
@@ -38,11 +35,10 @@ type Restore struct {
 
 // Why Check refuses.
 var (
-	ErrForeign    = errors.New("it is of another cluster")
-	ErrFewStores  = errors.New("more than half of the stores must say which backups have expired and which credentials are revoked")
-	ErrExpired    = errors.New("it has expired, so the stores may have deleted some of its file data")
-	ErrUnrepaired = errors.New("its file data has not been repaired since a recovery, so some may be gone")
-	ErrNotEmpty   = errors.New("it still has metadata, which may be newer than the backup")
+	ErrForeign   = errors.New("it is of another cluster")
+	ErrFewStores = errors.New("more than half of the stores must say which backups have expired and which credentials are revoked")
+	ErrExpired   = errors.New("it has expired, so the stores may have deleted some of its file data")
+	ErrNotEmpty  = errors.New("it still has metadata, which may be newer than the backup")
 )
 
 // Check says why the backup must not be restored, if it must not. It changes nothing.
@@ -92,53 +88,7 @@ func (r *Restore) checkNotes() error {
 	case len(expired) > 0 && !r.AcceptMissingData:
 		return fmt.Errorf("the store %s says that %w", expired[0], ErrExpired)
 	}
-	if lost := r.lostWithoutRepair(); lost >= placement.Replicas && !r.AcceptMissingData {
-		return fmt.Errorf("%d stores that held its data are silent or have new disks, and %w", lost, ErrUnrepaired)
-	}
 	return nil
-}
-
-// holders returns nil unless a recovery has dropped the backup from the list. No shard names its versions
-// from then on, so they stay on the stores that had them. If no disk is left to say which, those are the manifest's.
-func (r *Restore) holders() (addresses []string) {
-	isDropped := false
-	for _, note := range r.Notes {
-		if note.GetCluster() == r.Manifest.Roster.Id && wire.BackupExpired(note.Repaired, r.Manifest.Backup.Position) {
-			isDropped, addresses = true, union(addresses, note.Holders)
-		}
-	}
-	if isDropped && len(addresses) == 0 {
-		return r.Manifest.Stores
-	}
-	return addresses
-}
-
-func union(a, b []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
-}
-
-// AskHolders fills in ByAddress, from Notes that AskStores has given. Stores may have been added since the backup.
-func (r *Restore) AskHolders(ctx context.Context, network wire.Network) {
-	others := slices.DeleteFunc(slices.Clone(r.holders()), func(address string) bool { _, asked := r.Notes[address]; return asked })
-	r.ByAddress = askUntil(ctx, network, others, func(notes Notes) bool { return len(others) == 0 || notes.mostHaveTold() })
-	maps.Copy(r.ByAddress, r.Notes)
-}
-
-// lostWithoutRepair counts the holders that are silent or have new disks. After the restore of an older
-// backup the holders are those of its map, so a new disk counts in the manifest's stores too.
-func (r *Restore) lostWithoutRepair() (lost int) {
-	holders := r.holders()
-	if len(holders) == 0 {
-		return 0
-	}
-	for _, address := range union(holders, r.Manifest.Stores) {
-		note := r.ByAddress[address]
-		isSilent := note.GetCluster() != r.Manifest.Roster.Id
-		if isSilent && slices.Contains(holders, address) || wire.BackupExpired(note.GetFirst(), r.Manifest.Backup.Position) {
-			lost++
-		}
-	}
-	return lost
 }
 
 // Run checks, and then rebuilds the nodes' directories. It moves aside whatever they have,

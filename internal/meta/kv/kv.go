@@ -78,8 +78,12 @@ func GetUint(state pebble.Reader, key Key) (n uint64) {
 }
 
 // Put stores a message.
-func Put(state *State, key Key, message proto.Message) {
-	Set(state, key, Encode(nil, state.Strip(message)))
+func Put(state *State, key Key, message proto.Message) { PutAfter(state, key, nil, message) }
+
+// PutAfter stores some bytes and then a message. It returns that value, which nobody may change.
+func PutAfter(state *State, key Key, head []byte, message proto.Message) []byte {
+	state.scratch = Encode(append(state.scratch[:0], head...), state.Strip(message))
+	return state.set(key, state.scratch, false)
 }
 
 // PutUint stores a number.
@@ -90,20 +94,6 @@ func DeleteUnder(state *State, prefix Key) {
 	for key := range Under(state, prefix) {
 		Delete(state, key)
 	}
-}
-
-// Encode appends a message to head.
-func Encode(head []byte, message proto.Message) []byte {
-	value, err := proto.MarshalOptions{}.MarshalAppend(head, message)
-	must(err)
-	return value
-}
-
-// Decode reads what Encode wrote.
-func Decode[M any](value []byte) *M {
-	message := new(M)
-	must(proto.Unmarshal(value, any(message).(proto.Message)))
-	return message
 }
 
 // Under yields the keys that start with a prefix, as Range does.

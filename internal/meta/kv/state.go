@@ -34,6 +34,7 @@ type State struct {
 	cloning sync.Mutex
 
 	omissions *Omissions
+	scratch   []byte // Where PutAfter encodes.
 }
 
 type edits = btreemap.BTreeMap[[]byte, edit]
@@ -58,16 +59,15 @@ func Set(state *State, key Key, value []byte) { state.set(key, value, false) }
 // Pebble is spared both.
 func Add(state *State, key Key, value []byte) { state.set(key, value, true) }
 
-func (s *State) set(key Key, value []byte, added bool) {
-	if s.omissions.has(key) {
-		return
-	}
+// set returns its copy of the value. It keeps neither argument, so both can be on the stack.
+func (s *State) set(key Key, value []byte, added bool) []byte {
 	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	key, value = both[:len(key):len(key)], both[len(key):]
+	ownKey, ownValue := both[:len(key):len(key)], both[len(key):]
 	// What it replaces may have been hiding a key beneath.
-	if s.replace(key, edit{value, added}) && added {
-		s.replace(key, edit{value: value})
+	if !s.omissions.has(key) && s.replace(ownKey, edit{ownValue, added}) && added {
+		s.replace(ownKey, edit{value: ownValue})
 	}
+	return ownValue
 }
 
 func (s *State) replace(key Key, e edit) (replaced bool) {
@@ -92,7 +92,7 @@ func Delete(state *State, key Key) {
 // Cut sets aside the changes so far for WriteBack, which must come before the next Cut.
 func (s *State) Cut() {
 	s.cut.Store(s.young)
-	s.young, s.size = newEdits(), 0
+	s.young, s.size, s.scratch = newEdits(), 0, nil
 }
 
 // WriteBack gives Pebble what Cut has set aside, and does not sync. It may run beside

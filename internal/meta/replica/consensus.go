@@ -90,6 +90,10 @@ type reign struct {
 	wasCurrent bool   // Likewise.
 	abreast    uint64 // The followers that had all that was committed a tick before the last.
 	keptUp     int    // For how many ticks the preferred leader has.
+
+	timed      uint64    // The entry whose wait is being timed,
+	timedSince time.Time // and since when.
+	slowUntil  time.Time
 }
 
 // start gives the group its Raft node. A vote for itself keeps the member from
@@ -142,7 +146,7 @@ func (g *Group) campaign() {
 func (g *Group) resume(peer member) {
 	switch {
 	case g.reign != nil:
-		g.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(peer.raftID()), Term: new(g.reign.term)})
+		g.countAlive(peer)
 		if len(g.reign.reads) > 0 {
 			g.readIndex(nil)
 		}
@@ -150,6 +154,11 @@ func (g *Group) resume(peer member) {
 		g.role == raft.StateFollower && g.leader.Load() == 0 && g.preferred == g.host.self:
 		g.campaign()
 	}
+}
+
+// countAlive has a leader act as if a follower had answered a heartbeat.
+func (g *Group) countAlive(peer member) {
+	g.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(peer.raftID()), Term: new(g.reign.term)})
 }
 
 // forgetPromises drops every vote and acknowledgement that the group has
@@ -180,15 +189,20 @@ func (g *Group) tick() {
 	if g.reign != nil {
 		g.reign.probed = 0
 		g.noteEverywhere()
+		g.bearWithFollowers()
 		g.raft.Tick()
 		g.drain()
 		g.noteStuck()
+		g.noteSlow()
 		g.balance()
 		return
 	}
 	// Votes wait for disks. If those are slow, a hasty next election would undo
 	// each one before it could end.
 	patience := min(max(g.elections, 1), maxPatience)
+	if g.leader.Load() != 0 {
+		patience = g.host.patience()
+	}
 	if g.voteWrite <= g.host.writer.synced && g.host.ticks%patience == 0 {
 		g.raft.Tick()
 	}
@@ -205,6 +219,25 @@ func (g *Group) noteStuck() {
 		r.stuckFor = 0
 	}
 	g.stuck.Store(r.stuckFor >= int(hangAfter/tickEvery))
+}
+
+// slowAfter is how long an entry may wait for its commit before the group counts as slow.
+const slowAfter = time.Second
+
+// noteSlow times one entry after another. The verdict lasts for hangAfter, which bridges the gap to the next stall.
+func (g *Group) noteSlow() {
+	r := g.reign
+	if r == nil {
+		return
+	}
+	now := time.Now() // Ticks come half as often while the disk stalls, since the crew then looks idle.
+	if status := g.raft.BasicStatus(); status.GetCommit() >= r.timed {
+		r.timed, r.timedSince = g.log.last().index, now
+	}
+	if now.Sub(r.timedSince) >= slowAfter {
+		r.slowUntil = now.Add(hangAfter)
+	}
+	g.slow.Store(now.Before(r.slowUntil))
 }
 
 // balance hands the group back to its preferred leader, or to anyone if this
@@ -243,7 +276,10 @@ func (g *Group) balance() {
 		if m == g.preferred && fit && !l.flow.halts(time.Since(h.born)) {
 			streak = r.keptUp + 1
 		}
-		wanted := h.stalls() || (h.limps() || crawls) && fit || m == g.preferred && streak >= handBackTicks
+		wanted := h.stalls() || (h.limps() || crawls) && fit && g.mayGiveWay(m) || m == g.preferred && streak >= handBackTicks && h.mayHandBack()
+		if heir == g.preferred.raftID() && h.turmoil.crowded.Load() {
+			return
+		}
 		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || leaving {
 			heir = m.raftID()
 		}
@@ -319,8 +355,12 @@ func (g *Group) noteRole() {
 		g.reign.serving, g.reign.suspend = context.WithCancel(g.reign.ctx)
 		h.log.Info("leading", "group", g.id, "term", g.reign.term)
 	}
-	if g.leader.Swap(status.Lead) != 0 {
+	before := g.leader.Swap(status.Lead)
+	if before != 0 {
 		g.electedBy = h.ticks + 2
+	}
+	if before != status.Lead {
+		h.noteChange()
 	}
 	if status.Lead != 0 {
 		g.leaderTerm.Store(status.GetTerm())
@@ -341,6 +381,7 @@ func (g *Group) stepDown() {
 	}
 	g.reign = nil
 	g.stuck.Store(false)
+	g.slow.Store(false)
 	r.end()
 	finish(r.proposed, wire.Unavailable("the leader of group %d changed before the command was committed", g.id))
 	for _, batch := range r.reads {

@@ -26,6 +26,7 @@ type Group struct {
 
 	leaderTerm atomic.Uint64 // The Raft term, or 0 while no leader is known.
 	stuck      atomic.Bool   // See Stuck.
+	slow       atomic.Bool   // See Slow.
 
 	election atomic.Pointer[chan struct{}] // Set while one is expected, and closed afterwards.
 
@@ -257,6 +258,9 @@ func (g *Group) Leading() error {
 // Stuck reports whether this member's disk hangs, or it leads and has for seconds got none of its
 // entries committed, as when its followers' disks hang. No caller can bring either about.
 func (g *Group) Stuck() bool { return g.stuck.Load() || g.host.Hung() }
+
+// Slow reports whether this member leads, and an entry has lately waited for over a second to be committed.
+func (g *Group) Slow() bool { return g.slow.Load() }
 
 func (g *Group) leaderAddress() string {
 	if id := g.leader.Load(); id != 0 {

@@ -105,6 +105,8 @@ type Config struct {
 	// begin the process anew. If it returns, a machine that made the read panics.
 	Restart func(reason error)
 
+	nap func(context.Context, time.Duration) error // In place of wire.Sleep, so that a test can hold the pulse up.
+
 	tableBytes   uint64 // In place of maxTableBytes, so that a test can fill several.
 	sliceBytes   uint64 // Likewise.
 	archiveBytes uint64 // The archive's limit, if KeepLogBytes is set.
@@ -149,6 +151,8 @@ type Host struct {
 	// trusted is the set of members that an operator has told it to make do with.
 	trusted atomic.Uint64
 	pause   atomic.Int64 // Until the next tick.
+	serving serving
+	pulse   pulse
 
 	newEra     chan struct{}           // Says that somebody spoke of an era that leaves this member out.
 	succession chan struct{}           // Wakes tendSuccession.
@@ -174,12 +178,14 @@ type Host struct {
 	touched     []*Group // May have work that settle has yet to see.
 	ticks       uint64
 	lost        time.Duration // To stalls, lately (slow_leader.go).
-	lastWrite   uint64        // The writer's number at the last tick.
-	started     bool          // A poll has succeeded, so the groups have Raft nodes.
-	awaits      string        // Why the last poll did not.
-	nextWarning uint64        // The tick before which that is not logged again.
-	askers      []uint64      // By member, the run that polled last.
-	polls       uint64        // How often askers has changed.
+	standing    standing
+	turmoil     turmoil
+	lastWrite   uint64   // The writer's number at the last tick.
+	started     bool     // A poll has succeeded, so the groups have Raft nodes.
+	awaits      string   // Why the last poll did not.
+	nextWarning uint64   // The tick before which that is not logged again.
+	askers      []uint64 // By member, the run that polled last.
+	polls       uint64   // How often askers has changed.
 	challenge   uint64
 	gapTimer    bool // A call of skipGaps is on its way.
 	truncating  bool
@@ -192,6 +198,9 @@ var errStopped = errors.New("the meta node is stopping")
 func Open(config Config) (*Host, error) {
 	if config.Log == nil {
 		config.Log = slog.Default()
+	}
+	if config.nap == nil {
+		config.nap = wire.Sleep
 	}
 	if config.KeepLogBytes == 0 {
 		config.KeepLogBytes, config.archiveBytes = 4<<20, maxArchiveBytes
@@ -222,6 +231,7 @@ func Open(config Config) (*Host, error) {
 	askLegacy.Handle(config.Node, h.answerLegacy)
 	askPiece.Handle(config.Node, h.answerPiece)
 	h.serveComparisons()
+	wire.AwaitLead.Handle(config.Node, h.awaitLead)
 	wire.ReadCut.Handle(config.Node, h.readCut)
 	config.Node.OnHangup(h.noteHangup)
 	return h, nil
@@ -243,6 +253,7 @@ func open(config Config, w *watchdog) (*Host, error) {
 		scrubTurn: make(chan struct{}, 1),
 		rotten:    make(chan struct{}),
 
+		serving:      serving{groups: map[uint32]bool{}, grown: make(chan struct{})},
 		newEra:       make(chan struct{}, 1),
 		otherHistory: make(chan struct{}, 1),
 		succession:   make(chan struct{}, 1),
@@ -295,6 +306,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.running = true
 	if h.seats > 1 {
 		h.disk.voter.Store(h)
+		h.workers.Go(h.takePulse)
 	}
 	h.workers.Go(h.writeLog)
 	h.workers.Go(h.keepMark)

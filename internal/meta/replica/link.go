@@ -57,7 +57,8 @@ type link struct {
 	run, polls, challenge, echo uint64
 	flow                        flow
 	limps, stalls               bool
-	diskDelay                   time.Duration
+	diskDelay, roundTrip        time.Duration
+	speed                       speed
 	outvoted                    []uint32
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
@@ -181,6 +182,10 @@ func (h *Host) flushLink(l *link, tick bool) {
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n], Outvoted: h.outvotedIn,
 			Limps: h.limps(), Stalls: h.stalls(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
 			Runs: h.knownRuns(), Undecided: h.undecidedIn, DiskDelay: int64(h.disk.watchdog.pace.delay()),
+			Held: h.standing.speed.held, Delayed: h.standing.speed.delayed, Reach: int64(h.standing.speed.reach),
+		}
+		if l.flow.known {
+			batch.Lag = new(int64(l.flow.lag))
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgency = nil, routine
@@ -296,7 +301,8 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		return
 	}
 	l.heard, l.limps, l.stalls, l.outvoted = h.ticks, batch.Limps, batch.Stalls, batch.Outvoted
-	l.diskDelay = time.Duration(batch.DiskDelay)
+	l.diskDelay, l.speed = time.Duration(batch.DiskDelay), speedOf(batch)
+	l.noteTrip(batch)
 	for _, id := range batch.Undecided {
 		if g := h.Group(realm.Shard(id)); g != nil {
 			g.disputed.Store(true)

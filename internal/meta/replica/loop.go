@@ -168,6 +168,7 @@ func (h *Host) tick() {
 		return
 	}
 	h.checkProven()
+	h.compareSpeeds()
 	h.resignWhereBarred()
 	for _, g := range h.groups {
 		g.suspendWhileUndecided()

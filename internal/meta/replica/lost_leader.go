@@ -29,7 +29,7 @@ func (h *Host) noteHangup(address string) {
 // noteSilences runs at each tick. Raft's own timer makes the later attempts.
 func (h *Host) noteSilences() {
 	for _, l := range h.links {
-		if h.ticks-l.heard == electionTicks {
+		if h.ticks-l.heard == electionTicks*h.patience() {
 			h.replaceLeader(l.peer)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 // Raft replaces a leader that is silent, and keeps one that only limps, though every
-// caller then limps with it. Three kinds of limp are made to show here, and a fourth,
-// a disk that hangs, in disk_watchdog.go.
+// caller then limps with it. Three kinds of limp are made to show here, and others
+// in disk_watchdog.go, disk_pace.go and outpaced.go.
 
 const (
 	// A member limps once its ticks have been late by limpAfter in all, beyond usualDelay for
@@ -44,13 +44,15 @@ func (h *Host) noteTick(late time.Duration) {
 // Known rot counts too, since a leader reads its state for callers and for members that refill.
 func (h *Host) limps() bool {
 	now := time.Since(h.born)
-	return h.stalls() || h.rot.Load() != nil || h.lost > limpAfter || len(h.links) > 1 && !slices.ContainsFunc(h.links, func(l *link) bool { return !l.flow.halts(now) })
+	return h.stalls() || h.rot.Load() != nil || h.lost > limpAfter || now < h.standing.forgiven ||
+		len(h.links) > 1 && !slices.ContainsFunc(h.links, func(l *link) bool { return !l.flow.halts(now) })
 }
 
 // flow is how smoothly batches pass on a link, both ways. Its times count from the host's start.
 type flow struct {
 	known   bool
 	usual   time.Duration // The least by which a batch's arrival is ahead of the peer's clock.
+	lag     time.Duration // The same for the latest.
 	hitches uint64        // Of the peer's batches.
 	told    uint64        // Of ours, by the peer.
 	last    time.Duration // When one was last counted.
@@ -64,7 +66,7 @@ func (f *flow) note(now time.Duration, batch *pb.RaftBatch) {
 		*f = flow{known: true, usual: delay, told: batch.Hitches, arrived: now}
 	}
 	// It creeps up, since clocks drift and routes change.
-	f.usual, f.arrived = min(f.usual+(now-f.arrived)/100, delay), now
+	f.usual, f.arrived, f.lag = min(f.usual+(now-f.arrived)/100, delay), now, delay
 	late := delay-f.usual > hitchDelay
 	if (late || batch.Hitches != f.told) && now-f.last >= hitchGap {
 		f.last, f.clear = now, min(max(f.clear, now)+hitchCost, now+maxOwed)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/rounds"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -29,7 +28,7 @@ func (a *alert) isOn() bool { return a.raised.Load() > a.lifted.Load() }
 // inheritAlert needs a View.
 func (l *leader) inheritAlert() {
 	l.alert.questions = rounds.New()
-	if l.machine.level() >= level.Three {
+	if !l.machine.outdated.Load() { // No timeline has counted on an alert of a shard that is yet to be raised.
 		l.alert.raised.Add(1)
 		l.reviewAlert()
 	}
@@ -38,9 +37,6 @@ func (l *leader) inheritAlert() {
 // raiseAlert asks the majority, because a successor might have lifted its own first alert already.
 func (l *leader) raiseAlert(ctx context.Context, _ *pb.AlertRequest) (*pb.Empty, error) {
 	_, err := l.read(ctx, 0, func(records.Reader) error {
-		if l.machine.level() < level.Three { // The next leader would not start on alert.
-			return wire.Unavailable("shard %d has not yet heard of the upgrade", l.machine.id)
-		}
 		l.alert.raised.Add(1)
 		return nil
 	})

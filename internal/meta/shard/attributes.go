@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"syscall"
@@ -42,7 +43,7 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 	if op.GetUid() == realm.NoOwner || op.GetGid() == realm.NoOwner {
 		return nil, syscall.EINVAL
 	}
-	if op.Owner != nil || setsACL(op) {
+	if op.Owner != nil || setsACL(op) || op.Provenance != nil {
 		if err := checkSetAttr(u.Inode(realm.Ino(op.Ino), realm.Live), op); err != nil {
 			return nil, err
 		}
@@ -56,10 +57,14 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 		assign(&inode.Uid, op.Uid)
 		assign(&inode.Gid, op.Gid)
 		assign(&inode.Atime, op.Atime)
-		assign(&inode.Mtime, op.Mtime)
+		if op.Mtime != nil {
+			u.noteTouch(inode)
+			inode.Mtime = *op.Mtime
+		}
 		if inode.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			assign(&inode.Abandoned, op.Abandoned)
 			u.setHistory(inode, op.History)
+			setProvenance(inode, op.Provenance)
 		} else if op.History.GetRemovedTime() != 0 {
 			u.setHistory(inode, op.History)
 		}
@@ -73,7 +78,7 @@ func checkSetAttr(inode *pb.Inode, op *pb.SetAttr) error {
 	case op.Owner != nil && inode.Uid != *op.Owner:
 		return syscall.EPERM
 	}
-	return checkACLs(inode, op)
+	return cmp.Or(checkProvenance(inode, op.Provenance), checkACLs(inode, op))
 }
 
 func assign[T any](field, value *T) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/meta/shard/sums"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -28,7 +27,7 @@ const rivalLimit = time.Second
 // claimRoom settles the marks of some steps. The caller calls release once they have been carried out.
 func (l *leader) claimRoom(ctx context.Context, session realm.Session, steps []*pb.Step, demands []demand) (release func(), _ error) {
 	wanted := l.scarceRoom(demands)
-	if len(wanted) == 0 || !slices.ContainsFunc(steps, func(step *pb.Step) bool { return !step.OverQuota }) || !l.isAtLevelThree() {
+	if len(wanted) == 0 || !slices.ContainsFunc(steps, func(step *pb.Step) bool { return !step.OverQuota }) {
 		return func() {}, nil
 	}
 	dirs := slices.Sorted(maps.Keys(wanted))
@@ -71,7 +70,7 @@ func (l *leader) describeQuota(session realm.Session, dir uint64) (described *pb
 func (l *leader) awaitClaims(ctx context.Context, session realm.Session, ino realm.Ino) map[uint64]sums.Sum {
 	var dirs []uint64
 	l.group.View(func(state pebble.Reader) {
-		if r := l.machine.records.Read(state); l.machine.leased[session][ino] && l.machine.level() >= level.Three {
+		if r := l.machine.records.Read(state); l.machine.leased[session][ino] {
 			if file := r.Inode(ino, realm.Live); file.GetAnnounced() > file.GetSize() {
 				for _, limit := range l.byteLimits(r, file, session) {
 					dirs = append(dirs, limit.Dir)

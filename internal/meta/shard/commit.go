@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
@@ -76,7 +75,7 @@ func (u *update) commit(request *pb.CommitRequest) any {
 		} else if err != nil {
 			return err
 		}
-		outcomes, size = append(outcomes, outcome), size+proto.Size(outcome)
+		outcomes, size = append(outcomes, outcome), size+outcome.SizeVT()
 		if outcome.Errno != 0 && step.GetChanges() != nil || u.spent() {
 			break
 		}
@@ -97,6 +96,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	}
 	if err := u.allow(step); err != nil {
 		return nil, err
+	}
+	if u.meetsGradualSwitch(step) {
+		return nil, syscall.EBUSY
 	}
 	if ino := wire.InodeOf(step); ino.Shard() == u.id {
 		if err := u.checkRecalled(leasesOn(u.Reader, uint64(ino))); err != nil {
@@ -218,6 +220,10 @@ func (u *update) unprepare(id laneID) {
 // snapshot sees all of the operation or none of it.
 func (u *update) decided(decision *pb.Decision) {
 	for _, move := range decision.Moves {
+		if isNew(move, u.totals.Position) && u.sums.Exact() && !u.totals.Lost && !u.totals.Mending {
+			u.PlaceNew(move) // Every shard does this for every directory, and moveDir would search the disk four times.
+			continue
+		}
 		u.moveDir(move)
 		u.forgetDepartures(move)
 	}
@@ -244,4 +250,10 @@ func (u *update) decided(decision *pb.Decision) {
 		lane.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
 	}
 	u.putSession(id, session)
+}
+
+// isNew reports whether the event at a position makes the directory that it moves. A brief event has no other sign of that.
+func isNew(move *pb.Decision_Move, position uint64) bool {
+	dir := realm.Ino(move.Dir)
+	return dir == realm.DirIno(dir.Shard(), realm.Position(position)) && move.Parent != 0
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
 	"github.com/realmfs/realmfs/internal/meta/shard/readlease"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
@@ -27,9 +28,8 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if slices.ContainsFunc(request.Steps, func(step *pb.Step) bool { return len(step.GetReceiving()) > wire.MaxReceiving }) {
 		return nil, errManyReservations
 	}
-	dates := l.isAtLevelThree()
 	for _, step := range request.Steps {
-		step.DatesPredecessors = dates
+		step.DatesPredecessors = true
 	}
 	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	view := &remoteView{router: l.router}
 	l.group.View(func(state pebble.Reader) {
 		done, err = l.machine.answeredAcross(state, lane, request.Number)
-		view.position = l.machine.totals.Position
+		view.position, view.level = l.machine.totals.Position, l.machine.level()
 	})
 	if done != nil || err != nil {
 		return done, err
@@ -155,7 +155,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
 		plan, err = namespace.For(request.Steps[0], view)
 	}
-	if err == nil && l.isAtLevelThree() {
+	if err == nil {
 		err = view.handOnHistories(plan, request.Steps[0])
 	}
 	if err == nil {
@@ -233,6 +233,7 @@ func (l *leader) prepare(ctx context.Context, request *pb.PrepareRequest) (*pb.P
 	if err := l.checkWeight(request.Prepared.Part); err != nil {
 		return nil, err
 	}
+	defer l.patience.urge()() // After that, its locks keep the shard from being patient.
 	who := readlease.ChangerOf(request.Prepared.Attempt.Session, request.Header)
 	command := &pb.ShardCommand{What: &pb.ShardCommand_Prepare{Prepare: request.Prepared}}
 	who.MayPostpone = request.MayPostpone
@@ -250,6 +251,7 @@ type remoteView struct {
 	ctx      context.Context
 	router   *wire.Router
 	position uint64
+	level    level.Level
 }
 
 func (v *remoteView) header(ino realm.Ino) *pb.Header {

@@ -1,6 +1,10 @@
 package shard
 
-import "context"
+import (
+	"context"
+	"sync"
+	"time"
+)
 
 // In a job launch thousands of clients read the same few directories. If they all ran at once, they would
 // queue for the processors and for the lock of the shard's state, and every step of every save would wait
@@ -12,6 +16,8 @@ const (
 	maxReaders = 2
 	// crowdSize is how many must wait for one inode before their clients are told that a job is being launched.
 	crowdSize = 256
+	// An answer that crowdRate callers want within a second is such a sign too.
+	crowdRate = 32
 )
 
 // crowds holds the readers of a shard that want the same inodes.
@@ -41,3 +47,23 @@ func (c *crowds) enter(ctx context.Context, ino uint64) (leave func(), err error
 
 // isLarge reports whether so many wait for an inode that a job is probably being launched.
 func (c *crowds) isLarge(ino uint64) bool { return c.byInode.waiting(ino) >= crowdSize }
+
+// popularity counts the callers who get one answer. The zero value is ready.
+type popularity struct {
+	mu      sync.Mutex
+	since   time.Time // At most a second before the latest caller.
+	callers int       // Since then.
+	earlier int       // In the second before.
+}
+
+func (d *popularity) count() (crowded bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if age := time.Since(d.since); age >= 2*time.Second {
+		d.since, d.callers, d.earlier = time.Now(), 0, 0
+	} else if age >= time.Second {
+		d.since, d.callers, d.earlier = time.Now(), 0, d.callers
+	}
+	d.callers++
+	return max(d.callers, d.earlier) >= crowdRate
+}

@@ -6,9 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
@@ -44,10 +46,18 @@ func (l *leader) guardSession(ctx context.Context, header *pb.Header) error {
 	return nil
 }
 
-// permit lets the caller read the objects of a file that it has been shown.
+// permit lets the caller read the objects of a file that it has been shown. A version may go on past its object's
+// length, with what a truncation cut off while the file was outside the caller's subtrees. So such a caller gets only that length.
 func (l *leader) permit(ctx context.Context, objects []*pb.Object) {
-	if caller := wire.Caller(ctx); !wire.Trusted(caller) {
-		for _, object := range objects {
+	caller := wire.Caller(ctx)
+	if wire.Trusted(caller) {
+		return
+	}
+	limited := len(caller.Subtrees) > 0 && roster.MountFloor(l.router.Cluster()) >= level.Four
+	for _, object := range objects {
+		if limited && object.Length < realm.ObjectSize {
+			object.Version.Permit = l.key().PermitPart(caller.FirstSerial(), object.Version, object.Length)
+		} else {
 			object.Version.Permit = l.key().Permit(caller.FirstSerial(), object.Version)
 		}
 	}

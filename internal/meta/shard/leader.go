@@ -13,6 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/meta/shard/coding"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/meta/shard/readlease"
+	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/process/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -52,12 +53,16 @@ type leader struct {
 	readers    *crowds
 	listers    turns[uint64] // By directory, or by snapshot for a subtree.
 	searchers  turns[uint64] // By credential.
+	editions   editions
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
+	catalog    records.Catalog
 	guests     *guests
 	readLeases *readlease.Table
 	terms      *readlease.TermList
 	ahead      recallsAhead
+	priors     priors
 	alert      alert
+	patience   patience
 	rollCall   rollCall
 	leniency   wire.Leniency
 	courier    courier
@@ -73,7 +78,8 @@ type leader struct {
 	backupsChanged atomic.Uint64
 
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
-	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
+	firstOrphan   kv.Key               // None comes before it. Only reap uses this,
+	sparing       int                  // and this: for how many ticks more it must wait.
 
 	recentMu sync.Mutex
 	recent   []uint64 // The Raft index that had been applied at each of the last ticks.
@@ -83,6 +89,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: newCrowds(),
 		listers: turns[uint64]{width: maxListers}, searchers: turns[uint64]{width: maxSearchers},
+		editions:  editions{makers: turns[struct{}]{width: maxBlobMakers, spare: maxBlobMakers}},
 		briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
 		courier:   courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
@@ -103,6 +110,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
+	defer s.group.Serve()()
 	l.tasks.Go(l.follow)
 	l.tasks.Go(func() { l.alert.questions.Run(ctx, l.askWhatImpends) })
 	l.tasks.Go(l.trim)
@@ -111,8 +119,9 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	// These are apart because each may wait for other nodes.
 	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.reviewAlert, l.shareUsage, l.sendNotices) })
 	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
-	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
+	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases, l.catalog.Expire) })
 	l.tasks.Go(func() { l.everyTick(l.sweep) })
+	l.tasks.Go(l.followHolders)
 	l.tasks.Go(l.keepCounting)
 	l.tasks.Go(l.keepReporting)
 	l.tasks.Go(func() {
@@ -154,6 +163,7 @@ func (l *leader) indexBefore(d time.Duration) uint64 {
 // follow brings the timeline's events into the shard's own log. Asking for more
 // is also what tells the timeline that the last ones are applied.
 func (l *leader) follow() {
+	defer l.priors.drop(func(uint64, *prior) bool { return true })
 	var vouched *pb.LogPoint
 	for l.ctx.Err() == nil {
 		request := &pb.FollowRequest{Shard: uint32(l.machine.id), Vouched: vouched, RollCall: l.rollCall.list()}
@@ -162,7 +172,7 @@ func (l *leader) follow() {
 			request.Applied, request.Seeded = l.machine.totals.Position, l.machine.totals.Seeded
 			request.AppliedTime, request.Lost = l.machine.totals.EventTime, l.machine.totals.Lost
 		})
-		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
+		news, err := l.askForEvents(request)
 		// The wire has stripped an unknown event, so it must not enter the log.
 		if unknown := checkKnownEvents(news); unknown != nil {
 			l.group.Stop(unknown)
@@ -202,6 +212,7 @@ func (l *leader) follow() {
 			continue
 		}
 		l.group.View(func(state pebble.Reader) {
+			l.reviewPriors(state, news.Events)
 			l.position.Store(l.machine.totals.Position)
 			l.pushContexts(state, news.Events)
 			l.reviewUsage()
@@ -222,6 +233,9 @@ func (l *leader) paced(command *pb.ShardCommand, rest int) error {
 
 // reap removes the orphans that have had their grace and that nobody has open.
 func (l *leader) reap() {
+	if l.sparesOrphans() {
+		return
+	}
 	keys := l.machine.keys.orphans
 	last := l.indexBefore(orphanGrace)
 	if index, found := l.readLeases.OrphansFrom(); found {

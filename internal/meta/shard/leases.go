@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,6 +40,9 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	l.group.View(func(pebble.Reader) { holder = m.leases[ino].session })
 	wanted := false
 	if holder != session {
+		if request.MayTimeOut && l.guests.isHopeless(ino, holder) {
+			return nil, wire.Denied(syscall.ETIMEDOUT, "session %d has kept inode %d from other writers for %v", holder, ino, wire.RecallPatience)
+		}
 		leave, err := l.writers.enter(poll, ino)
 		if err != nil {
 			return nil, errLeased(ino)
@@ -91,7 +95,7 @@ func (l *leader) markMapped(ctx context.Context, request *pb.AcquireRequest) (*p
 func (l *leader) proposeAcquire(ctx context.Context, request *pb.AcquireRequest) error {
 	command := &pb.ShardCommand_Acquire{
 		Session: request.Header.Session, Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Announce: request.Announce,
-		Position: request.Header.Position, Tag: request.Tag, Mark: request.Mark, Receiving: request.Receiving,
+		Position: request.Header.Position, Tag: request.Tag, Mark: request.Mark, Receiving: request.Receiving, OnlyReads: request.OnlyReads,
 	}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(command.Session, request.Header),
 		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},
@@ -104,7 +108,7 @@ func (l *leader) recall(ctx context.Context, request *pb.RecallRequest) (*pb.Rec
 		return nil, err
 	}
 	l.guests.noteAwaited(realm.Ino(request.Ino), realm.Session(request.Header.GetSession()), request.Awaits)
-	return l.guests.describeRecall(realm.Ino(request.Ino), l.outage()), nil
+	return l.guests.describeRecall(realm.Ino(request.Ino), l.metaTrouble().Outage), nil
 }
 
 func errLeased(ino realm.Ino) error {
@@ -229,21 +233,26 @@ func (l *leader) tendGuests() {
 		return
 	}
 	var overdue []realm.Session
-	outage := l.outage()
+	metas := l.metaTrouble()
 	l.group.View(func(pebble.Reader) {
-		cluster := l.machine.cluster
-		overdue = l.guests.tend(l.machine, func() bool {
-			// Any group may hold the base of a write that the client has to finish.
-			broken := func(group *pb.Group) bool { return cluster.Up(group) < placement.Quorum }
-			return outage || slices.ContainsFunc(cluster.Groups, broken) ||
-				!slices.ContainsFunc(cluster.Groups, cluster.Writable) || !slices.ContainsFunc(cluster.Groups, cluster.HasRoom)
-		}, func() bool {
-			// If another member has lost its disk, the one that is away may alone have that base.
-			return slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return cluster.MayWaitForStore(group, time.Now()) })
-		})
+		l.guests.tend(l.machine)
+		overdue = l.guests.tendRecalls(l.machine, func() serverTrouble { return troubleOf(metas, l.machine.cluster) })
 	})
 	l.fence(overdue, "ignored a recall for "+wire.FenceAfter.String())
-	l.callRoll(outage)
+	l.callRoll(metas.Outage)
+}
+
+func troubleOf(metas MetaTrouble, cluster *placement.Map) serverTrouble {
+	// Any group may hold the base of a write that the client has to finish.
+	broken := func(group *pb.Group) bool { return cluster.Up(group) < placement.Quorum }
+	return serverTrouble{
+		outage: metas.Outage || slices.ContainsFunc(cluster.Groups, broken) ||
+			!slices.ContainsFunc(cluster.Groups, cluster.Writable) || !slices.ContainsFunc(cluster.Groups, cluster.HasRoom),
+		// If another member has lost its disk, the one that is away may alone have that base.
+		storeAway:  slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return cluster.MayWaitForStore(group, time.Now()) }),
+		storeDown:  slices.ContainsFunc(cluster.GroupsAndColumns(), cluster.Degraded),
+		slowCommit: metas.Slow,
+	}
 }
 
 // fence is called again at the next tick if it fails.

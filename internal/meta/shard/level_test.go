@@ -36,27 +36,36 @@ func (w *world) wantLevels(want ...level.Level) {
 
 func TestEachShardStoresTheLevelAtItsEvent(t *testing.T) {
 	w := newWorldAt(t, level.One)
-	w.onTimeline(raiseTo(level.Two))
+	w.onTimeline(raiseTo(level.Lowest))
 	w.onTimeline(raiseTo(level.One))
 	w.advance(2)
 	w.restart()
-	w.wantLevels(level.One, level.Two, level.One)
+	w.wantLevels(level.One, level.Lowest, level.One)
 	if w.shards[1].checkEra(0, &pb.Header{}) == nil || w.shards[2].checkEra(0, &pb.Header{}) != nil {
 		t.Error("a shard must serve once its level is raised, and not before")
+	}
+}
+
+func TestAShardServesNobodyBelowTheLowestLevel(t *testing.T) {
+	w := newWorldAt(t, level.One)
+	w.onTimeline(raiseTo(level.Lowest - 1))
+	w.advance()
+	if m := w.shards[1]; m.level() != level.Lowest-1 || m.checkEra(0, &pb.Header{}) == nil {
+		t.Errorf("a shard at level %d serves", m.level())
 	}
 }
 
 func TestASeedCarriesTheLevel(t *testing.T) {
 	w, added := newWorld(t), NewMachine(testShards+1)
 	_ = added.Load(w.db)
-	w.apply(added, advanceBy(&pb.Events{Seed: &pb.Seed{From: &pb.Seed_Mark{}, To: &pb.Seed_Mark{Position: 9}, Level: int32(level.Two)}}))
-	if added.level() != level.Two {
+	w.apply(added, advanceBy(&pb.Events{Seed: &pb.Seed{From: &pb.SeedMark{}, To: &pb.SeedMark{Position: 9}, Level: int32(level.Lowest)}}))
+	if added.level() != level.Lowest {
 		t.Errorf("the new shard is at level %d", added.level())
 	}
 }
 
 func TestARecoveryTakesTheHighestLevel(t *testing.T) {
-	for name, levels := range map[string][2]level.Level{"of the timeline": {level.Two, 0}, "of a shard": {0, level.Two}} {
+	for name, levels := range map[string][2]level.Level{"of the timeline": {level.Lowest, 0}, "of a shard": {0, level.Lowest}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorldAt(t, level.One)
 			begin := &pb.RecoveryStep_Begin{Era: 1000, Map: w.shards[1].cluster.Renewed(), Level: int32(levels[1])}
@@ -67,7 +76,7 @@ func TestARecoveryTakesTheHighestLevel(t *testing.T) {
 				w.apply(m, advanceBy(&pb.Events{Era: &pb.EraStart{Era: begin.Era, Map: begin.Map}}))
 			}
 			w.advance()
-			w.wantLevels(level.Two, level.Two, level.Two)
+			w.wantLevels(level.Lowest, level.Lowest, level.Lowest)
 		})
 	}
 }

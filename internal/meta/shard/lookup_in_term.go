@@ -33,7 +33,7 @@ func (l *leader) lookupInTerm(ctx context.Context, request *pb.LookupRequest) (r
 		if answer == nil || l.ctx.Err() != nil || l.machine.willBreak(r, lease) || l.machine.sessions[realm.Session(header.Session)] == nil {
 			return
 		}
-		if reply = l.lookupCovered(scopeOf(ctx, r), request.Place, header.Session); reply != nil {
+		if reply = l.lookupCovered(scopeOf(ctx, r), request); reply != nil {
 			reply.Position, reply.Leases, reply.Crowded = l.machine.totals.Position, answer.Finish(), l.readers.isLarge(dir)
 		}
 	})
@@ -41,14 +41,17 @@ func (l *leader) lookupInTerm(ctx context.Context, request *pb.LookupRequest) (r
 }
 
 // lookupCovered returns nil unless the contents lease of the name's directory would cover the whole answer, for a session.
-func (l *leader) lookupCovered(s scope, place *pb.Place, session uint64) *pb.LookupReply {
+func (l *leader) lookupCovered(s scope, request *pb.LookupRequest) *pb.LookupReply {
+	place, session := request.Place, request.Header.Session
 	entry, err := s.lookup(place, realm.Live)
 	if err != nil || !s.hasDir(realm.Ino(place.Dir), realm.Live) {
 		return nil
 	}
 	reply := &pb.LookupReply{Entry: entry}
 	reply.Dir, _ = s.stat(0, realm.Ino(place.Dir), realm.Live) // The lookup has shown that it can be seen.
-	if entry == nil {
+	if wire.TagsDiffer(request.DirTag, reply.Dir.GetTag()) {
+		return nil
+	} else if entry == nil {
 		return reply
 	}
 	if realm.Ino(entry.Ino).Shard() != l.machine.id {

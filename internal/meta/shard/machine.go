@@ -116,6 +116,8 @@ type Machine struct {
 	secret   []byte
 	sums     *sums.Table
 	meter    quota.Meter
+
+	lastParents lastParents
 }
 
 // lease is a copy of what a leased inode says, so that a snapshot can find its
@@ -167,7 +169,7 @@ func (m *Machine) Load(state pebble.Reader) error {
 }
 
 func (m *Machine) load(state pebble.Reader) {
-	m.records = records.Load(state, m.keys.records, m.id)
+	m.records, m.lastParents = records.Load(state, m.keys.records, m.id), lastParents{}
 	if m.totals = kv.Get[pb.ShardTotals](state, m.keys.totals); m.totals == nil {
 		m.totals = &pb.ShardTotals{}
 	}
@@ -383,7 +385,11 @@ func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
 			return err
 		}
 		inode = u.Edit(ino)
-		inode.Writer = uint64(session)
+		u.noteIntact(inode)
+		inode.Writer, inode.Readers = uint64(session), without(inode.Readers, uint64(session))
+		if request.OnlyReads {
+			inode.Readers = append(inode.Readers, uint64(session))
+		}
 		u.putInode(inode)
 	case inode.Writer == uint64(session) && request.Announce > inode.Announced:
 		inode = u.Edit(ino)

@@ -20,12 +20,6 @@ import (
 const (
 	// idleLimit is how long a silent session that is known to have nothing open is remembered.
 	idleLimit = wire.FenceAfter + wire.LongPoll + time.Second
-	// recallLimit has a second's slack for a client that wakes just in time.
-	recallLimit = wire.FenceAfter + time.Second
-	// sendingLimit is how long a holder's word counts that its link is to blame. It lets 64 MiB through at 40 KiB/s.
-	sendingLimit = 30 * time.Minute
-	// awaitedFor is how long its word counts that it waits for another lease.
-	awaitedFor = time.Second
 
 	// A snapshot's context reaches all of its writers within 0.7 s.
 	minPushes     = 8
@@ -44,7 +38,8 @@ type guests struct {
 	spills   map[uint64]*spill  // By credential.
 	doomed   map[realm.Ino]bool // Orphans whose removal has been proposed.
 	recalls  map[realm.Ino]*recall
-	unheard  int // Guests whose open files are not known.
+	progress map[realm.Session]*holderProgress // Of the holders of old recalls.
+	unheard  int                               // Guests whose open files are not known.
 	flushes  uint64
 	voided   uint64        // See pb.AttendReply.
 	untold   []*guest      // Those whose contexts wait for tellPushed.
@@ -70,14 +65,6 @@ type guest struct {
 	news     bool       // Something has not been sent yet.
 	call     uint64     // Only its latest Attend is answered with news.
 	changed  chan struct{}
-}
-
-type recall struct {
-	holder realm.Session
-	ticks  int
-	spared int // Ticks that have not counted, since the holder was sending.
-	// awaits has the holder's pb.RecallRequest.Awaits, each with the time when it was last given.
-	awaits map[uint64]time.Time
 }
 
 // newGuests starts from nothing, so no orphan goes until every session has said
@@ -243,59 +230,6 @@ func (g *guests) forget(ino realm.Ino) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.doomed, ino)
-}
-
-// recall asks for a lease back. With holder 0 it notes that there is no need.
-func (g *guests) recall(ino realm.Ino, holder realm.Session) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.recallLocked(ino, holder)
-}
-
-func (g *guests) recallLocked(ino realm.Ino, holder realm.Session) {
-	if earlier := g.recalls[ino]; holder == 0 {
-		delete(g.recalls, ino)
-	} else if earlier == nil || earlier.holder != holder {
-		g.recalls[ino] = &recall{holder: holder}
-		g.guest(holder).tell()
-	}
-}
-
-// noteAwaited also forgets what has not been repeated.
-func (g *guests) noteAwaited(ino realm.Ino, session realm.Session, awaits []uint64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	recall := g.recalls[ino]
-	if recall == nil {
-		return
-	}
-	maps.DeleteFunc(recall.awaits, func(_ uint64, given time.Time) bool { return time.Since(given) > awaitedFor })
-	if recall.holder != session || len(awaits) == 0 || len(awaits) > wire.MaxAwaited {
-		return
-	}
-	if recall.awaits == nil {
-		recall.awaits = map[uint64]time.Time{}
-	}
-	for _, awaited := range awaits {
-		if _, has := recall.awaits[awaited]; has || len(recall.awaits) < wire.MaxAwaited {
-			recall.awaits[awaited] = time.Now()
-		}
-	}
-}
-
-func (g *guests) describeRecall(ino realm.Ino, outage bool) *pb.RecallReply {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	recall := g.recalls[ino]
-	if recall == nil {
-		return &pb.RecallReply{}
-	}
-	holder := g.sessions[recall.holder]
-	return &pb.RecallReply{
-		HolderIsSilent:      !outage && !holder.attends() && (holder == nil || !holder.unheard),
-		CountedMilliseconds: uint32(recall.ticks) * uint32(tick.Milliseconds()),
-		HolderAwaits:        slices.Sorted(maps.Keys(recall.awaits)),
-	}
 }
 
 // attends takes nil for a guest that has been forgotten.
@@ -505,35 +439,12 @@ func (g *guests) tendGuest(m *Machine, s *guest) {
 	}
 }
 
-// tend counts a tick, and returns the sessions that have ignored a recall for too long.
-// An outage excuses all, and a missing store those that attend. Time for which a holder says that it is
-// held up does not count, up to sendingLimit. Nor does it beyond that while a store is down, which may have the only copy of a base.
-func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm.Session) {
+// tend counts a tick against every session.
+func (g *guests) tend(m *Machine) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, s := range g.sessions {
 		g.tendGuest(m, s)
 	}
 	maps.DeleteFunc(g.spills, func(_ uint64, spilled *spill) bool { return spilled.age() })
-	excused := len(g.recalls) > 0 && outage()
-	hindered := len(g.recalls) > 0 && degraded()
-	storeDown := len(g.recalls) > 0 && slices.ContainsFunc(m.cluster.GroupsAndColumns(), m.cluster.Degraded)
-	for ino, recall := range g.recalls {
-		holder := g.sessions[recall.holder]
-		attends := holder.attends()
-		if attends && holder.sending && (storeDown || recall.spared < ticksIn(sendingLimit)) {
-			recall.spared++
-		} else {
-			recall.ticks++
-		}
-		switch {
-		case m.leases[ino].session != recall.holder:
-			delete(g.recalls, ino)
-		case excused, hindered && attends:
-			recall.ticks = 0
-		case recall.ticks > ticksIn(recallLimit):
-			overdue = append(overdue, recall.holder)
-		}
-	}
-	return overdue
 }

@@ -38,9 +38,8 @@ func (p *pinners) reports(id realm.Session, unpinBelow uint64, open ...uint64) {
 }
 
 func (p *pinners) ticks(count int) {
-	never := func() bool { return false }
 	for range count {
-		p.tend(p.shards[1], never, never)
+		p.tend(p.shards[1])
 	}
 }
 

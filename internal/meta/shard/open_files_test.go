@@ -32,7 +32,7 @@ func TestAMissingStoreExcusesOnlyAHolderThatAttends(t *testing.T) {
 			if c.attends {
 				g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true}, func() {})
 			}
-			fenced = fenced || len(g.tend(m, func() bool { return false }, func() bool { return c.degraded })) > 0
+			fenced = fenced || fences(g, m, serverTrouble{storeAway: c.degraded})
 		}
 		if fenced != c.fenced {
 			t.Errorf("%+v: fenced is %v", c, fenced)
@@ -46,7 +46,7 @@ func TestASlowLinkSparesOnlyAHolderThatAttendsAndNotForEver(t *testing.T) {
 	} {
 		w := newWorld(t)
 		w.writing("f")
-		m, never := w.shards[1], func() bool { return false }
+		m := w.shards[1]
 		g := newGuests(m)
 		g.recall(w.ino("f"), realm.Session(w.session))
 		ticks := 0
@@ -54,7 +54,7 @@ func TestASlowLinkSparesOnlyAHolderThatAttendsAndNotForEver(t *testing.T) {
 			if ticks <= ticksIn(c.attendsFor) {
 				g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true, Sending: true}, func() {})
 			}
-			overdue = len(g.tend(m, never, never)) > 0
+			overdue = fences(g, m, serverTrouble{})
 		}
 		if ticks > ticksIn(c.fencedBy) || ticks < ticksIn(c.fencedBy-2*time.Second) {
 			t.Errorf("%+v: it took %d ticks, want nearly %d", c, ticks, ticksIn(c.fencedBy))
@@ -65,13 +65,13 @@ func TestASlowLinkSparesOnlyAHolderThatAttendsAndNotForEver(t *testing.T) {
 func TestAHolderThatIsHeldUpIsSparedWhileAStoreIsDown(t *testing.T) {
 	w := newWorld(t)
 	w.writing("f")
-	m, never := w.shards[1], func() bool { return false }
+	m := w.shards[1]
 	g, whole := newGuests(m), m.cluster
 	g.recall(w.ino("f"), realm.Session(w.session))
 	fencedWithin := func(wait time.Duration) bool {
 		for range ticksIn(wait) {
 			g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true, Sending: true}, func() {})
-			if len(g.tend(m, never, never)) > 0 {
+			if fences(g, m, serverTrouble{storeDown: troubleOf(MetaTrouble{}, m.cluster).storeDown}) {
 				return true
 			}
 		}
@@ -84,4 +84,10 @@ func TestAHolderThatIsHeldUpIsSparedWhileAStoreIsDown(t *testing.T) {
 	if m.cluster = whole; fencedWithin(wire.FenceAfter) || !fencedWithin(wire.FenceAfter) {
 		t.Errorf("it did not get about %v from the store's return", wire.FenceAfter)
 	}
+}
+
+// fences counts one tick, and reports whether a holder is overdue.
+func fences(g *guests, m *Machine, trouble serverTrouble) bool {
+	g.tend(m)
+	return len(g.tendRecalls(m, func() serverTrouble { return trouble })) > 0
 }

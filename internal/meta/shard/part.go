@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -38,7 +37,7 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 		if edit.Entry == nil || realm.CheckName(edit.Entry.Name) != 0 {
 			return syscall.EINVAL
 		}
-		if !dir.IsDir() || u.Inode(dir, realm.Live).GetLinks() == 0 || u.Entry(dir, edit.Entry.Name, realm.Live).GetIno() != edit.Was {
+		if !dir.IsDir() || u.Peek(dir, realm.Live).GetLinks() == 0 || u.Entry(dir, edit.Entry.Name, realm.Live).GetIno() != edit.Was {
 			return errReplan
 		}
 	}
@@ -55,7 +54,7 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 
 func (u *update) checkLink(edit *pb.Part_LinkEdit) error {
 	ino := realm.Ino(edit.Ino)
-	inode := u.Inode(ino, realm.Live)
+	inode := u.Peek(ino, realm.Live)
 	parents := inode.GetParents()
 	switch {
 	case edit.From != 0 && !slices.Contains(parents, edit.From):
@@ -79,11 +78,11 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 	durable := true
 	for _, file := range changes.Files {
 		ino := realm.Ino(file.Ino)
-		inode := u.Inode(ino, realm.Live)
+		inode := u.Peek(ino, realm.Live)
 		if u.leases[ino].session != session || inode.Generation != file.Base {
 			return syscall.ESTALE
 		}
-		if !soundHoles(file) {
+		if !soundHoles(file) || !soundStamp(file.Stamp) {
 			return syscall.EINVAL
 		}
 		if len(inode.Cuts)+len(removedBy(file, inode.Size)) > maxCuts {
@@ -125,12 +124,12 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		}
 	}
 	if note(made); made != nil && realm.Ino(made.Ino).Shard() == u.id {
-		u.fillVacancy(made, part)
+		u.enterName(made, part)
 		u.putInode(made)
 		u.totals.Inodes++
 	}
 	for _, edit := range part.Entries {
-		u.noteVacancy(edit, part)
+		u.leaveName(edit, part)
 		note(u.editEntry(edit, made, part.Time))
 	}
 	for _, edit := range part.Links {
@@ -173,7 +172,7 @@ func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) 
 		return nil
 	}
 	if entry.Type != 0 && entry.Ino == 0 {
-		entry = &pb.Entry{Name: entry.Name, Ino: made.GetIno(), Type: entry.Type}
+		entry = &pb.Entry{Name: entry.Name, Ino: made.GetIno(), Type: entry.Type, Tag: made.GetTag()}
 	}
 	u.SetEntry(realm.Ino(edit.Dir), entry)
 	dir := u.Edit(realm.Ino(edit.Dir))
@@ -190,13 +189,13 @@ func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) 
 
 func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	inode := u.Edit(realm.Ino(edit.Ino))
-	u.countRewrite(inode, cmp.Or(edit.Replaced, u.replacedBy(edit, part)), part.DatesPredecessors)
+	u.noteNewLink(inode, edit, part)
 	u.changeLink(inode, edit, part.Time)
-	u.fillVacancy(inode, part)
+	u.enterName(inode, part)
 	if realm.Ino(edit.Ino).IsDir() && edit.To != 0 && u.level() >= level.Three {
 		u.noteMove(inode, edit)
 	}
-	follow(inode, edit.Follows)
+	follow(u.level(), inode, edit.Follows, part.Time)
 	u.putInode(inode)
 	return inode
 }
@@ -230,14 +229,12 @@ func (u *update) changeFile(change *pb.FileChange, part *pb.Part) *pb.Inode {
 	all, time := part.Changes, part.Time
 	file := u.Edit(realm.Ino(change.Ino))
 	file.Generation++
-	if keptBy(change) == 0 || change.Rewrites {
-		u.countRewrite(file, file, part.DatesPredecessors && keptBy(change) == 0) // Writes in place have moved its mtime by now.
-	}
+	u.noteChange(file, change, part)
 	takeOver(file, change)
+	file.Stamp, file.Acceptance = change.Stamp, nil
 	u.changeObjects(file, change)
 	if u.level() >= level.Two {
 		time = wire.CtimeAfter(file.Ctime, change.Mtime)
-		u.noteWriting(file, change)
 	}
 	file.GapEnd = wire.GapEndAfter(file.GapEnd, keptBy(change), change.GapEnd)
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time

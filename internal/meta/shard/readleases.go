@@ -38,7 +38,7 @@ func (u *update) checkRecalled(broken []wire.ReadLease) error {
 }
 
 func leasesOn(r records.Reader, ino uint64) []wire.ReadLease {
-	return wire.LeasesOn(r.Inode(realm.Ino(ino), realm.Live))
+	return wire.LeasesOn(r.Peek(realm.Ino(ino), realm.Live))
 }
 
 // brokenByPart leaves out changes to contents, since no lease covers a file that is being written.

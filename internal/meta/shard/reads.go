@@ -103,12 +103,7 @@ func (l *leader) readInTurn(
 	ctx context.Context, ino, snapshot uint64, asksFor func(name []byte) bool, use func(records.Reader) error,
 ) (position uint64, err error) {
 	var undecided []*pb.Prepared
-	look := func(r records.Reader) error {
-		if err := l.machine.checkSettled(r, ino, realm.Position(snapshot)); err != nil {
-			return err
-		}
-		return use(r)
-	}
+	look := func(r records.Reader) error { return l.settled(r, ino, realm.Position(snapshot), use) }
 	position, err = l.readInLine(ctx, ino, snapshot, func(r records.Reader) error {
 		if snapshot == 0 && asksFor != nil {
 			undecided = l.machine.preparedIn(ino, asksFor)
@@ -158,18 +153,21 @@ func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, er
 	entry := r.Entry(dir, place.Name, at)
 	if isLostPart(r, dir, at) {
 		return nil, errLostPart
-	} else if entry == nil && r.Inode(dir, at).GetLinks() == 0 {
+	} else if entry == nil && r.Peek(dir, at).GetLinks() == 0 {
 		return nil, wire.Refused(syscall.ENOENT)
 	}
 	return entry, nil
 }
 
+// stat returns an inode that a command must not change (see Peek).
 func stat(r records.Reader, ino realm.Ino, at realm.Position) (*pb.Inode, error) {
-	inode := r.Inode(ino, at)
+	inode := r.Peek(ino, at)
 	if (inode == nil || !ino.IsDir()) && isLostPart(r, ino, at) {
 		return nil, errLostPart
 	} else if inode == nil {
 		return nil, wire.Refused(syscall.ESTALE)
+	} else if r.MayBeOutdated(inode) {
+		return nil, errBeingRestored(uint64(ino))
 	}
 	return inode, nil
 }
@@ -218,6 +216,9 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		if reply.Entry, err = s.lookup(request.Place, at); err != nil {
 			inLostDir = errors.Is(err, errLostPart)
 			return err
+		}
+		if isReused(r, realm.Ino(dir), request.DirTag) {
+			return errReused
 		}
 		g = l.beginGrants(request.Header, at)
 		if g.answer != nil {
@@ -355,11 +356,15 @@ func (l *leader) addInodes(ctx context.Context, request *pb.ListRequest, g grant
 	at, done, size := realm.Position(request.Snapshot), 0, 0
 	for done < len(page.Entries) && size < maxListBytes && err == nil {
 		l.group.View(func(state pebble.Reader) {
-			s := scopeOf(ctx, l.machine.records.Read(state))
-			err = cmp.Or(l.machine.checkSnapshot(at), l.machine.checkSettled(s.Reader, request.Dir, at))
-			for end := min(done+inodesAtATime, len(page.Entries)); done < end && size < maxListBytes && err == nil; done++ {
-				size += l.addInode(s, g, realm.Ino(page.Entries[done].Ino), at, page)
+			if err = l.machine.checkSnapshot(at); err != nil {
+				return
 			}
+			err = l.settled(l.machine.records.Read(state), request.Dir, at, func(r records.Reader) error {
+				for end := min(done+inodesAtATime, len(page.Entries)); done < end && size < maxListBytes; done++ {
+					size += l.addInode(scopeOf(ctx, r), g, realm.Ino(page.Entries[done].Ino), at, page)
+				}
+				return nil
+			})
 		})
 	}
 	page.Entries, page.More = page.Entries[:done], page.More || done < len(page.Entries)
@@ -421,16 +426,17 @@ func (l *leader) search(ctx context.Context, snapshot uint64, check func(records
 		return 0, err
 	}
 	var frozen *kv.State
+	var open func() records.Reader
 	position, err := l.view(snapshot, func(r records.Reader) (err error) {
 		if err = check(r); err == nil {
-			frozen = r.Freeze()
+			open, frozen = l.catalog.Freeze(r)
 		}
 		return err
 	})
 	if err != nil {
 		return position, err
 	}
-	use(records.Load(frozen, l.machine.keys.records, l.machine.id).Read(frozen))
+	use(open())
 	return position, l.thaw(frozen)
 }
 
@@ -476,6 +482,8 @@ func (p *snapshotsPage) fill(s scope) error {
 	outside := !s.seesDir(dir, realm.Live) && !slices.Contains(s.Subtrees, realm.Root)
 	if outside && request.Sequence == 0 && len(request.Name) == 0 {
 		return errHidden // The part that the caller may see would pass for the whole list.
+	} else if !outside && isReused(s.Reader, dir, request.DirTag) {
+		return errReused
 	}
 	p.paused = false
 	held := realm.Ino(cmp.Or(request.Forerunner, request.Dir))
@@ -630,6 +638,9 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 		return nil, err
 	}
 	status.Coding = l.coder.Status()
+	if wire.Observers.Admit(wire.Caller(ctx)) == nil {
+		status.Recalls = l.guests.longRecalls()
+	}
 	status.Uninformed = l.uninformed(ctx, time.Second)
 	return status, nil
 }

@@ -65,6 +65,7 @@ func (m *Machine) checkEra(method uint16, header *pb.Header) error {
 // are its edits, and reads that are made in no session.
 func servedWhileMending(method uint16, header *pb.Header) bool {
 	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Snapshots.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID, wire.Vacancy.ID}
+	reads = append(reads, wire.Edition.ID, wire.MakeBlob.ID) // These refuse at once, and their readers then make those.
 	restoring := []uint16{wire.Void.ID, wire.Edits.ID, wire.RecallAhead.ID, wire.Discard.ID}
 	return slices.Contains(restoring, method) || header.Session == 0 && slices.Contains(reads, method)
 }

@@ -93,7 +93,7 @@ func within(r records.Reader, job *pb.Restore, ino realm.Ino, parents []uint64) 
 // frozen reports whether an inode, which may be nil, must not change.
 func (u *update) frozen(inode *pb.Inode) bool {
 	for _, job := range u.restores {
-		if inode != nil && within(u.Reader, job, realm.Ino(inode.Ino), inode.Parents) {
+		if inode != nil && within(u.Reader, job, realm.Ino(inode.Ino), inode.Parents) || isTakenAway(job, inode) {
 			return true
 		}
 	}
@@ -105,7 +105,7 @@ func (u *update) frozen(inode *pb.Inode) bool {
 func (u *update) checkRestored(request *pb.ShardCommand_Acquire) error {
 	switch inode := u.Inode(realm.Ino(request.Ino), realm.Live); {
 	case inode.GetWriter() == request.Session:
-	case inode.GetVoided() > request.Position:
+	case inode.GetVoided() > request.Position && (inode.Links > 0 || !u.frozen(inode)):
 		return wire.Refused(syscall.ESTALE)
 	case u.frozen(inode), u.keptFrom(request.Receiving, realm.Ino(request.Ino)):
 		return wire.Refused(syscall.EBUSY)
@@ -124,7 +124,8 @@ func (u *update) touchesFrozen(part *pb.Part) bool {
 		for _, edit := range part.GetLinks() {
 			// The target's directory may move, as its ancestors may, but not go.
 			ino := realm.Ino(edit.Ino)
-			if own := edit.Ino == job.Target.Dir; own && edit.To == 0 || !own && within(u.Reader, job, ino, u.Inode(ino, realm.Live).GetParents()) {
+			inode := u.Inode(ino, realm.Live)
+			if own := edit.Ino == job.Target.Dir; own && edit.To == 0 || !own && within(u.Reader, job, ino, inode.GetParents()) || isTakenAway(job, inode) {
 				return true
 			}
 		}
@@ -136,12 +137,18 @@ func (u *update) touchesFrozen(part *pb.Part) bool {
 // restore.
 func (m *Machine) checkSettled(r records.Reader, ino uint64, at realm.Position) error {
 	for _, job := range m.restores {
-		if at == realm.Live && job.Stage == pb.Restore_SWITCHING &&
-			(ino == job.Target.Dir || within(r, job, realm.Ino(ino), r.Inode(realm.Ino(ino), at).GetParents())) {
-			return wire.Unavailable("inode %d is being restored from a snapshot", ino)
+		if at != realm.Live || job.Stage != pb.Restore_SWITCHING {
+			continue
+		}
+		if inode := r.Inode(realm.Ino(ino), at); ino == job.Target.Dir || within(r, job, realm.Ino(ino), inode.GetParents()) || isTakenAway(job, inode) {
+			return errBeingRestored(ino)
 		}
 	}
 	return nil
+}
+
+func errBeingRestored(ino uint64) error {
+	return wire.Unavailable("inode %d is being restored from a snapshot", ino)
 }
 
 // edits applies one command's worth, and then leaves the log to the clients for as
@@ -230,7 +237,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		// The snapshot holds the copy's data, so the first write to each object must clone it.
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn, inode.Announced = 0, 0, 0, 0, nil, 0
-		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
+		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Readers, inode.Abandoned = false, nil, nil, nil, wire.Unfinished(original)
 		if inode.LockedAs = u.displacedLocks(job, edit, original); inode.LockedAs == 0 && u.Level >= level.Three && u.replacesLockedFile(job, original) {
 			inode.LockedAs = lockedAs(original)
 		}

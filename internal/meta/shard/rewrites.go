@@ -3,10 +3,11 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"syscall"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
@@ -14,8 +15,19 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// countRewrite records in a file that its contents take the place of all those of `replaced`, which may
-// be the file itself or nil. That lets the check of frames notice half a second take when no snapshot has the first.
+// The counts that levels 2 and 3 keep of a name's earlier contents. From level 4 on, displaced.go has the rules.
+
+// countChange precedes a change to a file's contents.
+func (u *update) countChange(file *pb.Inode, change *pb.FileChange, part *pb.Part) {
+	if keptBy(change) == 0 || change.Rewrites {
+		u.countRewrite(file, file, part.DatesPredecessors && keptBy(change) == 0) // Writes in place have moved its mtime by now.
+	}
+	if u.level() >= level.Two {
+		u.noteWriting(file, change)
+	}
+}
+
+// countRewrite records in a file that its contents take the place of all those of `replaced`, which may be the file itself or nil.
 func (u *update) countRewrite(file, replaced *pb.Inode, dates bool) {
 	if u.level() < level.Two || replaced.GetMode()&syscall.S_IFMT != syscall.S_IFREG {
 		return
@@ -82,30 +94,21 @@ func (u *update) replacedBy(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	return nil
 }
 
-// maxVacancies is how many removed names a shard remembers. A farm renders a frame again within hours of removing it.
-const maxVacancies = 1 << 18
-
-// noteVacancy remembers a file that an edit takes out of its name, so that removing a frame and rendering
-// it again counts as overwriting it does. A file that is put aside counts, but not one that gets its final name.
-func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
+// countRemoval remembers a file of this shard that an edit removes or puts aside, but not one that gets its final name.
+func (u *update) countRemoval(edit *pb.Part_EntryEdit, part *pb.Part) {
 	was, name := realm.Ino(edit.Was), edit.Entry.Name
 	isRenamed := func(other *pb.Part_EntryEdit) bool {
 		return other.Entry.Ino == edit.Was && !bytes.Contains(other.Entry.Name, name)
 	}
-	switch {
-	case edit.Leaves.GetRemovals() > 0 || len(edit.Leaves.GetForerunners()) > 0:
-		u.putVacancy(edit, proto.CloneOf(edit.Leaves))
-	case edit.Leaves != nil:
-		kv.Delete(u.state, u.keys.vacancies.Uint(edit.Dir).Bytes(name))
-	case u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed):
-	default:
-		if vacancy := vacancyOf(u.Inode(was, realm.Live)); vacancy != nil {
-			if !part.DatesPredecessors {
-				vacancy.PreviousMtime = 0
-			}
-			vacancy.MovedOut = slices.ContainsFunc(part.Links, func(link *pb.Part_LinkEdit) bool { return link.Ino == edit.Was && link.To != 0 })
-			u.putVacancy(edit, vacancy)
+	if u.level() < level.Three || slices.ContainsFunc(part.Entries, isRenamed) {
+		return
+	}
+	if vacancy := vacancyOf(u.Inode(was, realm.Live)); vacancy != nil {
+		if !part.DatesPredecessors {
+			vacancy.PreviousMtime = 0
 		}
+		vacancy.MovedOut = slices.ContainsFunc(part.Links, func(link *pb.Part_LinkEdit) bool { return link.Ino == edit.Was && link.To != 0 })
+		u.putVacancy(edit, vacancy)
 	}
 }
 
@@ -126,37 +129,19 @@ func vacancyOf(file *pb.Inode) *pb.Vacancy {
 	return vacancy
 }
 
-func (u *update) putVacancy(edit *pb.Part_EntryEdit, vacancy *pb.Vacancy) {
-	u.totals.Vacancies++
-	vacancy.Number, vacancy.Index = u.totals.Vacancies, u.totals.Index
-	place, slot := kv.Key(nil).Uint(edit.Dir).Bytes(edit.Entry.Name), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
-	var oldest kv.Key
-	kv.Read(u.state, slot, func(value []byte) { oldest = u.keys.vacancies.Bytes(value) })
-	if oldest != nil && kv.Get[pb.Vacancy](u.state, oldest).GetNumber() == vacancy.Number-maxVacancies {
-		kv.Delete(u.state, oldest)
+// takeCounts is for a file that fills a vacancy. One that has other names, and is the older, keeps its own.
+func takeCounts(file *pb.Inode, vacancy *pb.Vacancy) {
+	if vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
+		file.Removals, file.RemovedIndex, file.RemovedTime = vacancy.Removals, vacancy.Index, vacancy.Time
+		takePredecessor(file, vacancy)
 	}
-	kv.Set(u.state, slot, place)
-	kv.Put(u.state, u.keys.vacancies.Bytes(place), vacancy)
 }
 
-// fillVacancy hands on the count to a file to which a part gives a free name. One that has other names, and is the older, keeps its own.
-func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
-	if u.totals.Vacancies == 0 || file.Mode&syscall.S_IFMT != syscall.S_IFREG {
-		return
-	}
-	for _, edit := range part.Entries {
-		if edit.Was != 0 || edit.Entry.Type != syscall.S_IFREG || edit.Entry.Ino != 0 && edit.Entry.Ino != file.Ino {
-			continue
-		}
-		key := u.keys.vacancies.Uint(edit.Dir).Bytes(edit.Entry.Name)
-		vacancy := kv.Get[pb.Vacancy](u.state, key)
-		if vacancy == nil {
-			continue
-		}
-		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
-			file.Removals, file.RemovedIndex, file.RemovedTime = vacancy.Removals, vacancy.Index, vacancy.Time
-			takePredecessor(file, vacancy)
-		}
+// takeRemoteCounts is takeCounts for a vacancy that the driver of a step has fetched.
+func takeRemoteCounts(inode *pb.Inode, vacancy *pb.Vacancy) {
+	if vacancy.Ino != inode.Ino && realm.Ino(vacancy.Ino).IsDir() == (inode.Mode&syscall.S_IFMT == syscall.S_IFDIR) {
+		inode.Removals, inode.RemovedIndex, inode.RemovedTime = vacancy.Removals, 0, vacancy.Time
+		takePredecessor(inode, vacancy)
 	}
 }
 
@@ -169,14 +154,35 @@ func takePredecessor(inode *pb.Inode, vacancy *pb.Vacancy) {
 	}
 }
 
-// setHistory gives a copy the counts of its original, unless they are nil.
-func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
-	if history != nil {
-		file.Rewrites, file.Removals, file.ReplacedSize, file.EarlierSize = history.Rewrites, history.Removals, history.ReplacedSize, history.EarlierSize
-		file.RemovedTime, file.PreviousMtime, file.UnpatchedSize = history.RemovedTime, history.PreviousMtime, history.UnpatchedSize
-		file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
-		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
-			file.WrittenIndex = 0
+// setCounts gives a copy the counts of its original.
+func (u *update) setCounts(file *pb.Inode, history *pb.SetAttr_History) {
+	file.Rewrites, file.Removals, file.ReplacedSize, file.EarlierSize = history.Rewrites, history.Removals, history.ReplacedSize, history.EarlierSize
+	file.RemovedTime, file.PreviousMtime, file.UnpatchedSize = history.RemovedTime, history.PreviousMtime, history.UnpatchedSize
+	file.WrittenMtime, file.PatchedIndex, file.Patches = history.WrittenMtime, history.PatchedIndex, history.Patches
+	if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
+		file.WrittenIndex = 0
+	}
+}
+
+// maxVacanciesSeen bounds the search for the largest file that a removed directory had.
+const maxVacanciesSeen = 64
+
+// countsOfDir counts a directory's removal only if that has held a file, and gives it the size of the largest that it ever held.
+func (m *Machine) countsOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
+	vacancy := &pb.Vacancy{Ino: dir.Ino, Removals: dir.Removals, OwnRemovals: dir.Removals, EarlierSize: max(dir.EarlierSize, dir.ReplacedSize)}
+	seen := 0
+	for _, value := range kv.Under(state, m.keys.vacancies.Uint(dir.Ino)) {
+		if inner := kv.Decode[pb.Vacancy](value); inner.Removals > 0 {
+			vacancy.Removals, vacancy.Size = dir.Removals+1, max(vacancy.Size, inner.Size, inner.EarlierSize)
+			vacancy.PreviousMtime = max(vacancy.PreviousMtime, inner.PreviousMtime)
+		}
+		if seen++; seen == maxVacanciesSeen {
+			vacancy.Size = math.MaxUint64
+			break
 		}
 	}
+	if vacancy.Removals == dir.Removals {
+		vacancy.Size, vacancy.EarlierSize, vacancy.PreviousMtime = dir.ReplacedSize, dir.EarlierSize, dir.PreviousMtime
+	}
+	return vacancy
 }

@@ -237,7 +237,7 @@ func (u *update) allow(step *pb.Step) error {
 	if ino != 0 && ino.Shard() != u.id {
 		return errAcross
 	}
-	return newScope(u.Reader, wire.DecodeHolder(u.limits)).allow(step, u.Inode(ino, realm.Live))
+	return newScope(u.Reader, wire.DecodeHolder(u.limits)).allow(step, u.Peek(ino, realm.Live))
 }
 
 // allowAcross is allow for a step that this leader drives.

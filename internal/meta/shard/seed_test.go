@@ -17,7 +17,7 @@ func TestASeedingThatBeginsAgainGivesEveryReplicaTheSameRecords(t *testing.T) {
 	const id = testShards + 1
 	page := func(position uint64, from, to string, dir realm.Ino) *pb.ShardCommand {
 		return advanceBy(&pb.Events{Seed: &pb.Seed{
-			From: &pb.Seed_Mark{Position: position, Key: []byte(from)}, To: &pb.Seed_Mark{Position: position, Key: []byte(to)},
+			From: &pb.SeedMark{Position: position, Key: []byte(from)}, To: &pb.SeedMark{Position: position, Key: []byte(to)},
 			Level: int32(level.Highest), Dirs: []*pb.Decision_Move{{Dir: uint64(dir), Parent: uint64(realm.Root), Name: []byte(to + "dir")}},
 		}})
 	}

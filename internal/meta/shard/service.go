@@ -12,51 +12,64 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
 // Service answers calls to one shard while this node leads it.
 type Service struct {
-	machine *Machine
-	group   *replica.Group
-	router  *wire.Router
-	outage  func() bool
-	load    func() nodeLoad
-	log     *slog.Logger
-	leader  atomic.Pointer[leader]
+	machine     *Machine
+	group       *replica.Group
+	router      *wire.Router
+	metaTrouble func() MetaTrouble
+	load        func() nodeLoad
+	log         *slog.Logger
+	leader      atomic.Pointer[leader]
 
-	subtrees *keptSubtrees // The node's.
+	// These are the node's.
+	subtrees *keptSubtrees
+	blobs    *keptBlobs
 }
 
 // Dispatcher passes a node's calls to the shards that it hosts.
 type Dispatcher struct {
-	router *wire.Router
-	outage func() bool
-	log    *slog.Logger
-	shards sync.Map // From realm.Shard to *Service.
+	router      *wire.Router
+	metaTrouble func() MetaTrouble
+	log         *slog.Logger
+	shards      sync.Map // From realm.Shard to *Service.
 
 	subtrees *keptSubtrees
+	blobs    *keptBlobs
 }
 
 // Attach serves a shard from now on.
 func (d *Dispatcher) Attach(group *replica.Group) *Machine {
-	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, load: d.load, log: d.log.With("shard", group.ID())}
-	s.machine.Origin, s.subtrees = group.Origin, d.subtrees
+	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, metaTrouble: d.metaTrouble, load: d.load, log: d.log.With("shard", group.ID())}
+	s.machine.Origin, s.subtrees, s.blobs = group.Origin, d.subtrees, d.blobs
 	group.OnLead(s.lead)
 	d.shards.Store(group.ID(), s)
 	return s.machine
 }
 
-// Serve makes the router's node answer calls to shards. While outage reports that
-// some Raft group has no leader, no client is blamed for being slow.
-func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatcher {
-	d := &Dispatcher{router: router, outage: outage, log: log, subtrees: cache.New[subtreeKey, *keptSubtree](keptSubtreeBytes)}
+// MetaTrouble is what a node knows against the cluster's Raft groups. While there is any, no client is blamed for being slow.
+type MetaTrouble struct {
+	Outage bool // Some group may have no leader, or one that commits nothing.
+	Slow   bool // Some group has lately taken over a second for an entry.
+}
+
+// Serve makes the router's node answer calls to shards.
+func Serve(router *wire.Router, metaTrouble func() MetaTrouble, log *slog.Logger) *Dispatcher {
+	d := &Dispatcher{router: router, metaTrouble: metaTrouble, log: log, subtrees: cache.New[subtreeKey, *keptSubtree](keptSubtreeBytes)}
+	d.blobs = cache.New[warrant.BlobName, []byte](keptBlobBytes)
 	handle(d, wire.Lookup, (*leader).lookup)
 	handle(d, wire.Stat, (*leader).stat)
 	handle(d, wire.List, (*leader).list)
 	handle(d, wire.Renew, (*leader).renew)
 	wire.RenewAtOnce.Handle(router.Node, d.renewAtOnce)
+	handle(d, wire.LastParent, (*leader).lastParent)
 	handle(d, wire.Glance, (*leader).glance)
 	handle(d, wire.Subtree, (*leader).subtree)
+	handle(d, wire.Edition, (*leader).edition)
+	handle(d, wire.MakeBlob, (*leader).makeBlob)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
 	handle(d, wire.Recall, (*leader).recall)
@@ -125,6 +138,7 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		reply, err := answer(l, ctx, request)
 		if err == nil {
 			l.sign(reply)
+			l.addCounts(reply)
 		}
 		return reply, err
 	})
@@ -135,6 +149,9 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 func (l *leader) admit(ctx context.Context, method uint16, header *pb.Header) error {
 	if method == wire.Standing.ID || method == wire.Survey.ID {
 		return l.catchUp(ctx, header.Position)
+	}
+	if header.Session != 0 {
+		l.patience.noteCall()
 	}
 	// The root exists from position 1.
 	if err := l.catchUp(ctx, max(header.Position, header.Session, 1)); err != nil {
@@ -153,6 +170,7 @@ func (l *leader) catchUp(ctx context.Context, position uint64) error {
 	if l.position.Load() >= position {
 		return nil
 	}
+	defer l.patience.urge()()
 	ctx, done := l.poll(ctx)
 	defer done()
 	if !l.position.await(ctx, position) {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
@@ -111,7 +110,7 @@ func (u *update) remember(id laneID, outcomes []*pb.Outcome, makes func(step int
 	for i, outcome := range outcomes {
 		brief := &pb.Outcome{Errno: outcome.Errno, Conflict: outcome.Conflict, Overtaken: outcome.Overtaken}
 		for j, inode := range outcome.Inodes {
-			if size += proto.Size(inode); size <= maxRememberedBytes || j == 0 && makes(i) {
+			if size += inode.SizeVT(); size <= maxRememberedBytes || j == 0 && makes(i) {
 				brief.Inodes = append(brief.Inodes, inode)
 			}
 		}

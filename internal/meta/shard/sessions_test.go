@@ -106,7 +106,7 @@ func TestMarksAndUnsweptFilesCountAgainstTheShare(t *testing.T) {
 
 	// A command that is busy with closed files leaves the marks to the sweep.
 	w.fence()
-	events := &pb.Events{Events: w.line.Events(w.db, w.shards[1].totals.Position)}
+	events := &pb.Events{Events: w.line.Events(w.db, w.shards[1].totals.Position, 1)}
 	w.apply(w.shards[1], &pb.ShardCommand{Finished: slices.Repeat([]*pb.Mark{{}}, marksPerSnapshot), What: &pb.ShardCommand_Advance{Advance: events}})
 	left := w.shards[1].writing(id)
 	w.restartWithShare(0, 10)

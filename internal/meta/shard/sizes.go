@@ -29,6 +29,9 @@ func (u *update) moveDir(move *pb.Decision_Move) {
 	if (u.totals.Lost || u.totals.Mending) && u.Level >= level.Two && u.Under(to, dir) {
 		return // The move would make a loop, which no climb would leave.
 	}
+	if to == 0 && dir.Shard() == u.id {
+		u.lastParents.add(dir, u.Parent(dir, realm.Live))
+	}
 	if laden := u.summer.Moving(dir, to); laden {
 		u.meter.Moved()
 	}

@@ -17,7 +17,7 @@ func TestTheFilesOfAnEarlierReleaseAreCountedOnceBesideChangesAndRestarts(t *tes
 	for i := range files {
 		w.do(w.making(fmt.Sprint("/a/", i), syscall.S_IFREG))
 	}
-	w.onTimeline(raiseTo(level.Two))
+	w.onTimeline(raiseTo(level.Lowest))
 	w.advance()
 	w.open()
 	id, commands := w.ino("/a").Shard(), int64(0)

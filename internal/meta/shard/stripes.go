@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/coding"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/placement"
@@ -96,7 +95,7 @@ func (h codingHost) View(use func(coding.State)) {
 	h.group.View(func(state pebble.Reader) {
 		m := h.machine
 		use(coding.State{
-			Reader: m.records.Read(state), Cluster: m.cluster, Index: m.totals.Index, Committable: m.committable, Describes: m.level() >= level.Three,
+			Reader: m.records.Read(state), Cluster: m.cluster, Index: m.totals.Index, Committable: m.committable,
 			Serving: m.totals.Position > 0 && !m.lost.Load() && !m.mending.Load() && !m.outdated.Load(),
 		})
 	})

@@ -85,6 +85,7 @@ func (w *subtreeWalk) runInTurn(ctx context.Context, key subtreeKey) (*keptSubtr
 	}
 	l.permitPages(ctx, w.reply.Asked)
 	l.permitPages(ctx, w.reply.Listings...)
+	l.addCounts(w.reply)
 	return l.keepSubtree(key, w.reply), nil
 }
 
@@ -146,7 +147,9 @@ func (w *subtreeWalk) addListing(dir *pb.Inode, needed bool) {
 		resume = w.scope.List(realm.Ino(dir.Ino), resume, w.at, limit, page)
 	}
 	if page.More {
-		w.skips++
+		if w.skips++; limit >= maxUnaskedListing {
+			w.reply.Large = append(w.reply.Large, dir.Ino)
+		}
 		return
 	}
 	w.bytes += proto.Size(page)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"crypto/sha256"
-	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
@@ -15,12 +14,8 @@ import (
 // All the nodes of a job ask for the same subtrees of one snapshot, with the same credential. So a
 // meta node keeps its latest answers, encoded and with their permits.
 
-const (
-	// keptSubtreeBytes is for all the shards of a node. It holds about 100,000 entries.
-	keptSubtreeBytes = 16 << 20
-	// An answer that so many want within a second is a sign that a job is being launched.
-	subtreeCrowd = 32
-)
+// keptSubtreeBytes is for all the shards of a node. It holds about 100,000 entries.
+const keptSubtreeBytes = 16 << 20
 
 type keptSubtrees = cache.Cache[subtreeKey, *keptSubtree]
 
@@ -66,29 +61,13 @@ func (s *Service) keepSubtree(key subtreeKey, reply *pb.SubtreeReply) *keptSubtr
 
 // keptSubtree is the inodes and listings of a reply.
 type keptSubtree struct {
-	encoded []byte
-
-	mu      sync.Mutex
-	since   time.Time // At most a second before the latest reply.
-	replies int       // Since then.
-	earlier int       // In the second before.
+	encoded    []byte
+	popularity popularity
 }
 
 // reply returns a message that is only good for being sent.
 func (k *keptSubtree) reply(position uint64) *pb.SubtreeReply {
-	reply := &pb.SubtreeReply{Position: position, Crowded: k.countReply()}
+	reply := &pb.SubtreeReply{Position: position, Crowded: k.popularity.count()}
 	reply.ProtoReflect().SetUnknown(k.encoded) // The encoder copies such fields as they are.
 	return reply
-}
-
-func (k *keptSubtree) countReply() (crowded bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if age := time.Since(k.since); age >= 2*time.Second {
-		k.since, k.replies, k.earlier = time.Now(), 0, 0
-	} else if age >= time.Second {
-		k.since, k.replies, k.earlier = time.Now(), 0, k.replies
-	}
-	k.replies++
-	return max(k.replies, k.earlier) >= subtreeCrowd
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -17,31 +18,37 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A shard hands the history of a name from one of its own files to the next (see rewrites.go). For a directory, or
+// A shard hands the history of a name from one of its own files to the next (see displaced.go). For a directory, or
 // a file of another shard, the driver of the step fetches that history and writes it into the plan.
-
-// maxVacanciesSeen bounds the search for the largest file that a removed directory had.
-const maxVacanciesSeen = 64
 
 // handOnHistories completes the plan of a step across shards.
 func (v *remoteView) handOnHistories(plan *namespace.Plan, step *pb.Step) error {
 	for _, shard := range plan.Shards() {
 		isOwnFile := func(ino uint64) bool { return !realm.Ino(ino).IsDir() && realm.Ino(ino).Shard() == shard }
 		for _, edit := range plan.Parts[shard].Entries {
+			if v.level < level.Four { // A prepared part is stored.
+				edit.Entry.Tag = 0
+			}
 			var err error
-			switch leaves, comes := edit.Was != 0, edit.Entry.Type != 0; {
-			case leaves && !comes && getsFinalName(plan, edit):
-				edit.Leaves, linkOf(plan, edit.Was).GetsFinalName = &pb.Vacancy{}, true
+			leaves, comes := edit.Was != 0, edit.Entry.Type != 0
+			isFinal := leaves && !comes && getsFinalName(plan, edit)
+			if isFinal {
+				linkOf(plan, edit.Was).GetsFinalName = true
+			}
+			switch {
+			case isFinal && v.level < level.Four:
+				edit.Leaves = &pb.Vacancy{}
 			case (!leaves || isOwnFile(edit.Was)) && (!comes || isOwnFile(edit.Entry.Ino)), leaves && edit.Was == edit.Entry.Ino:
 			case !comes:
 				edit.Leaves, err = v.leftBy(edit, plan, step.Time)
 			case edit.Entry.Ino == 0:
 				var vacancy *pb.Vacancy
 				vacancy, err = v.leftBy(edit, plan, step.Time)
-				if follow(plan.Made, vacancy); edit.Entry.Type == syscall.S_IFDIR {
+				follow(v.level, plan.Made, vacancy, step.Time)
+				if edit.Entry.Type == syscall.S_IFDIR {
 					addForerunners(plan.Made, 0, vacancy.GetForerunners()...)
 				}
-			case leaves && !realm.Ino(edit.Was).IsDir() && !realm.Ino(edit.Entry.Ino).IsDir():
+			case v.level < level.Four && leaves && !realm.Ino(edit.Was).IsDir() && !realm.Ino(edit.Entry.Ino).IsDir():
 				linkOf(plan, edit.Entry.Ino).Replaced, err = v.counts(realm.Ino(edit.Was))
 			default:
 				linkOf(plan, edit.Entry.Ino).Follows, err = v.leftBy(edit, plan, step.Time)
@@ -90,10 +97,21 @@ func (v *remoteView) leftBy(edit *pb.Part_EntryEdit, plan *namespace.Plan, time 
 	if err != nil {
 		return nil, err
 	}
-	vacancy.MovedOut = vacancy.MovedOut || linkOf(plan, edit.Was).To != 0
-	if vacancy.Time = time; linkOf(plan, edit.Was).To != 0 && realm.Ino(edit.Was).IsDir() { // It is put aside with all its files, and with its past.
-		vacancy.Removals, vacancy.Size, vacancy.Forerunners = vacancy.OwnRemovals+1, math.MaxUint64, nil
+	link := linkOf(plan, edit.Was)
+	isPutAside := link.To != 0 && realm.Ino(edit.Was).IsDir() // With all its files, and with its past.
+	if isPutAside {
+		vacancy.Forerunners = nil
 	}
+	if v.level >= level.Four {
+		// A directory that moves alone has emptied was a staging name, as a file that is renamed was.
+		vacancy.Renamed = link.To == 0 && vacancy.MovedOut || link.To != 0 && edit.Entry.Type == 0 && !areRelated(edit.Entry.Name, link.Name)
+		if vacancy.Displaced == unknownTime {
+			vacancy.Displaced = time
+		}
+	} else if isPutAside {
+		vacancy.Removals, vacancy.Size = vacancy.OwnRemovals+1, math.MaxUint64
+	}
+	vacancy.MovedOut, vacancy.Time = vacancy.MovedOut || link.To != 0, time
 	return vacancy, nil
 }
 
@@ -108,6 +126,8 @@ func (l *leader) vacancy(ctx context.Context, request *pb.VacancyRequest) (*pb.V
 			vacancy = kv.Get[pb.Vacancy](state, m.keys.vacancies.Uint(request.Ino).Bytes(request.Name))
 		} else if inode := m.records.Read(state).Inode(realm.Ino(request.Ino), realm.Live); inode != nil && realm.Ino(inode.Ino).IsDir() {
 			vacancy = m.vacancyOfDir(state, inode)
+		} else if m.level() >= level.Four {
+			vacancy = leftByFile(inode)
 		} else {
 			vacancy = vacancyOf(inode)
 		}
@@ -119,22 +139,11 @@ func (l *leader) vacancy(ctx context.Context, request *pb.VacancyRequest) (*pb.V
 	return vacancy, nil
 }
 
-// vacancyOfDir counts a directory's removal only if that has held a file, and gives it the size of the largest that it ever held.
-func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
-	vacancy := &pb.Vacancy{Ino: dir.Ino, Removals: dir.Removals, OwnRemovals: dir.Removals, EarlierSize: max(dir.EarlierSize, dir.ReplacedSize)}
-	seen := 0
-	for _, value := range kv.Under(state, m.keys.vacancies.Uint(dir.Ino)) {
-		if inner := kv.Decode[pb.Vacancy](value); inner.Removals > 0 {
-			vacancy.Removals, vacancy.Size = dir.Removals+1, max(vacancy.Size, inner.Size, inner.EarlierSize)
-			vacancy.PreviousMtime = max(vacancy.PreviousMtime, inner.PreviousMtime)
-		}
-		if seen++; seen == maxVacanciesSeen {
-			vacancy.Size = math.MaxUint64
-			break
-		}
-	}
-	if vacancy.Removals == dir.Removals {
-		vacancy.Size, vacancy.EarlierSize, vacancy.PreviousMtime = dir.ReplacedSize, dir.EarlierSize, dir.PreviousMtime
+func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) (vacancy *pb.Vacancy) {
+	if m.level() >= level.Four {
+		vacancy = m.leftByDir(state, dir)
+	} else {
+		vacancy = m.countsOfDir(state, dir)
 	}
 	vacancy.MovedOut = m.wasVacated(state, dir)
 	vacancy.Forerunners = forerunnersLeftBy(m.records.Read(state), dir, vacancy.MovedOut)
@@ -142,12 +151,14 @@ func (m *Machine) vacancyOfDir(state pebble.Reader, dir *pb.Inode) *pb.Vacancy {
 }
 
 // follow gives an inode what another shard has remembered of its new name. The vacancy may be nil or empty.
-func follow(inode *pb.Inode, vacancy *pb.Vacancy) {
-	if vacancy.GetIno() == 0 || vacancy.Ino == inode.Ino || realm.Ino(vacancy.Ino).IsDir() != (inode.Mode&syscall.S_IFMT == syscall.S_IFDIR) {
-		return
+func follow(at level.Level, inode *pb.Inode, vacancy *pb.Vacancy, now int64) {
+	switch {
+	case vacancy.GetIno() == 0:
+	case at >= level.Four:
+		inherit(inode, vacancy, now)
+	default:
+		takeRemoteCounts(inode, vacancy)
 	}
-	inode.Removals, inode.RemovedIndex, inode.RemovedTime = vacancy.Removals, 0, vacancy.Time
-	takePredecessor(inode, vacancy)
 }
 
 // dropVacancy keeps a name that a rollback gives to a directory from handing on what an earlier one has left.

@@ -19,6 +19,7 @@ import (
 // the mark, so no snapshot falls between the two. Marks hold up no other writer.
 // A session that maps a file for writing asks for a mark, since it cannot know when it is written.
 // If the session ends first, the file is abandoned, and stays unfinished until it is written again.
+// A session whose program may only be reading says so. Its lease and its mark then count for nothing until it changes the file.
 //
 // Taking a mark away has no caller who waits, and costs a save no commit: the leader
 // only notes that the file was closed. It writes that down at its next tick, or with
@@ -63,6 +64,8 @@ func (u *update) endLease(file *pb.Inode, changes *pb.Changes) {
 		u.setMark(session, file, changes.Mark)
 	} else if _, marked := u.marks[session][ino]; marked {
 		u.dropMark(session, ino, file)
+	} else {
+		file.Readers = without(file.Readers, uint64(session))
 	}
 }
 
@@ -85,7 +88,9 @@ func (u *update) markMapped(session realm.Session, file *pb.Inode, number uint64
 		}
 	}
 	file = u.Edit(realm.Ino(file.Ino))
+	u.noteIntact(file)
 	u.setMark(session, file, number)
+	file.Readers = without(file.Readers, uint64(session))
 	u.putInode(file)
 	return &pb.Empty{}
 }
@@ -99,6 +104,9 @@ func (u *update) dropMark(session realm.Session, ino realm.Ino, file *pb.Inode) 
 	kv.Delete(u.state, u.markKey(session, ino))
 	if file != nil {
 		file.OpenIn, file.Superseded = without(file.OpenIn, uint64(session)), without(file.Superseded, uint64(session))
+		if file.Writer != uint64(session) {
+			file.Readers = without(file.Readers, uint64(session))
+		}
 	}
 }
 
@@ -113,6 +121,7 @@ func takeOver(file *pb.Inode, change *pb.FileChange) {
 		file.Superseded = slices.Clone(file.OpenIn)
 	}
 	file.Abandoned, file.Superseded = file.Abandoned && change.KeepsAbandoned, without(file.Superseded, file.Writer)
+	file.Readers = without(file.Readers, file.Writer)
 }
 
 // abandon ends the lease and the mark of a session that has ended.
@@ -122,11 +131,12 @@ func (u *update) abandon(session realm.Session, ino realm.Ino) {
 		u.dropMark(session, ino, nil)
 		return
 	}
+	writes := !slices.Contains(file.Readers, uint64(session))
 	if u.leases[ino].session == session {
-		file.Abandoned = true
+		file.Abandoned = file.Abandoned || writes
 		u.endLease(file, nil)
 	} else {
-		file.Abandoned = file.Abandoned || !slices.Contains(file.Superseded, uint64(session))
+		file.Abandoned = file.Abandoned || writes && !slices.Contains(file.Superseded, uint64(session))
 		u.dropMark(session, ino, file)
 	}
 	u.putInode(file)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -115,14 +114,9 @@ func (l *leader) shareUsage() {
 	}
 }
 
-func (l *leader) isAtLevelThree() (is bool) {
-	l.group.View(func(pebble.Reader) { is = l.machine.level() >= level.Three })
-	return is
-}
-
 // storeReports runs at each tick.
 func (l *leader) storeReports() {
-	if !l.machine.meter.Any() || !l.isAtLevelThree() {
+	if !l.machine.meter.Any() || l.machine.outdated.Load() {
 		return
 	}
 	reported := &pb.ShardCommand_Reported{}
@@ -148,7 +142,7 @@ func (l *leader) awaitReports(ctx context.Context) error {
 	}
 	l.askOthers(ctx, func(realm.Shard) *pb.UsageRequest { return &pb.UsageRequest{} })
 	for _, absent := range l.otherShards() {
-		if l.lastReportOf(absent) == nil && l.isAtLevelThree() {
+		if l.lastReportOf(absent) == nil {
 			l.askOthers(ctx, func(realm.Shard) *pb.UsageRequest { return &pb.UsageRequest{Of: uint32(absent)} })
 		}
 	}

@@ -180,8 +180,11 @@ func (s *scale) addEvent(event *pb.Event) {
 	}
 	for _, moves := range [][]*pb.Decision_Move{event.GetDecision().GetMoves(), event.GetRestoring().GetMoves()} {
 		for _, move := range moves {
-			s.weight += wire.RecordWeight
-			s.addAncestors(move.Dir, move.Parent)
+			if s.weight += wire.RecordWeight; !isNew(move, event.Position) {
+				s.addAncestors(move.Dir, move.Parent)
+			} else if slices.Contains(event.GetDecision().GetShards(), uint32(s.id)) { // No other shard climbs from a new directory.
+				s.addAncestors(move.Parent)
+			}
 		}
 	}
 }

@@ -68,6 +68,8 @@ func (l *leader) sign(reply any) {
 		reply.Point = l.sealedPoint()
 	case *pb.SubtreeReply:
 		reply.Point = l.sealedPoint()
+	case *pb.EditionReply:
+		reply.Point = l.sealedPoint()
 	case *pb.AcquireReply:
 		reply.Point = l.sealedPoint()
 	case *pb.CommitReply:

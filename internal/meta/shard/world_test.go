@@ -28,7 +28,7 @@ const testShards = 3
 // world is the timeline and the shards without Raft, a network or a clock, so a
 // test chooses the order of everything. Top directories go to shards 2, 3, 1, ...
 type world struct {
-	*testing.T
+	testing.TB
 	db      *pebble.DB
 	line    *timeline.Machine
 	shards  map[realm.Shard]*Machine
@@ -36,14 +36,14 @@ type world struct {
 	session uint64 // The one that acts.
 }
 
-func newWorld(t *testing.T) *world { return newWorldAt(t, level.Highest) }
+func newWorld(t testing.TB) *world { return newWorldAt(t, level.Highest) }
 
-func newWorldAt(t *testing.T, at level.Level) *world {
+func newWorldAt(t testing.TB, at level.Level) *world {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatNewest, DisableWAL: true})
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := &world{T: t, db: db}
+	w := &world{TB: t, db: db}
 	t.Cleanup(func() {
 		w.audit()
 		_ = db.Close()
@@ -107,7 +107,7 @@ func (w *world) onTimeline(command *pb.TimelineCommand) any { return w.apply(w.l
 func (w *world) advance(shards ...realm.Shard) {
 	for id, m := range w.shards {
 		if len(shards) == 0 || slices.Contains(shards, id) {
-			w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: &pb.Events{Events: w.line.Events(w.db, m.totals.Position)}}})
+			w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: &pb.Events{Events: w.line.Events(w.db, m.totals.Position, id)}}})
 		}
 	}
 }

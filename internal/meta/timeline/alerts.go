@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/rounds"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -50,8 +49,6 @@ func (m *Machine) shardsToAlert(state pebble.Reader, command *pb.TimelineCommand
 	var dir uint64
 	caller := wire.DecodeHolder(command.Caller)
 	switch choice, step := command.GetHoldPins().GetTake(), command.GetRestoreStep(); {
-	case m.level() < level.Three:
-		return nil, false
 	case command.GetBackup().GetBegin() != nil:
 		return m.openShards(), true
 	case command.GetCreate() != nil:

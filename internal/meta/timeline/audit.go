@@ -44,6 +44,8 @@ func shelfOf(deed *pb.Deed) shelf {
 	switch {
 	case deed.Credential == nil:
 		return bySchedules
+	case deed.Action >= pb.Deed_BEGIN_TAKE && deed.Action <= pb.Deed_ACCEPT_BY_HAND:
+		return creations
 	case deed.Action == pb.Deed_CREATE, deed.Action == pb.Deed_DELETE && credential.Role(deed.Credential.Role) == credential.Render:
 		return creations
 	}

@@ -101,7 +101,7 @@ func (u update) expireBackup(position uint64) {
 
 // keepOnlyBackup runs as an era begins, and expires all but the backup that was restored,
 // if any. The lost history may have expired the others, or a shard may have forgotten
-// them. They stay usable until the recovery is accepted, since the stores delete nothing.
+// them. They stay usable until the recovery is accepted, since the stores delete nothing and repair all.
 func (u update) keepOnlyBackup(restored uint64) {
 	if u.totals.Backups == nil {
 		return

@@ -126,6 +126,7 @@ func (l *leader) reportMeta(ctx context.Context, report *pb.MetaReport) (*pb.Met
 			l.metas[report.Address] = roster.Heard{Report: report, Serial: wire.Caller(ctx).Serial}
 		}
 		reply.Roster, reply.Outage = l.machine.rosterAfter(report.RosterVersion), l.group.Stuck() || l.metas.Leaderless(l.machine.roster)
+		reply.Slow, reply.Sessions = l.metas.Slow(), uint32(len(l.machine.sessions))
 		reply.Copy = l.metas.ToCopy(l.machine.roster, report.Address)
 	})
 	return reply, nil

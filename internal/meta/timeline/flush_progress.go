@@ -42,7 +42,7 @@ func (u update) noteFlushing(progress *pb.FlushProgress) {
 
 // keepNotingFlush returns when the context ends.
 func (l *leader) keepNotingFlush(ctx context.Context, ticket *pb.Ticket, began time.Time) {
-	for wire.Sleep(ctx, flushProgressEvery) == nil && l.isAtLevelThree() {
+	for wire.Sleep(ctx, flushProgressEvery) == nil {
 		progress := &pb.FlushProgress{Session: ticket.GetSession(), Ticket: ticket.GetNumber(), Nanoseconds: int64(time.Since(began))}
 		_, _ = propose[pb.Empty](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Flushing{Flushing: progress}}) // A failure only lengthens the wait.
 	}

@@ -287,7 +287,7 @@ func (k keeper) Applied(ctx context.Context, snapshot *pb.Snapshot) bool {
 // at a time, so all the later ones would wait too.
 func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
 	// A whole recovery may pass between the choice of what expires and the command.
-	k.group.View(func(pebble.Reader) { chore.SparesUnaccepted = k.machine.level() >= level.Three })
+	chore.SparesUnaccepted = true
 	commandOf := func(chore *pb.Chore) *pb.TimelineCommand {
 		return &pb.TimelineCommand{What: &pb.TimelineCommand_Chore{Chore: chore}}
 	}

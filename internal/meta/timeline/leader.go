@@ -44,11 +44,15 @@ type leader struct {
 	secret []byte // For servers only.
 	key    *warrant.Key
 
+	newDomains sync.Map // The spellings of failure domains that first joined under this leader, by placement.DomainKey.
+	mapNews    mapNews
+
 	mu        sync.Mutex // May be taken inside a View, never around one.
 	applied   map[uint32]uint64
 	advanced  chan struct{}                   // Closed and replaced when applied changes.
 	silent    map[realm.Session]time.Duration // Negative during a wire.HeartbeatRest.
 	stuck     map[realm.Session]*stuckClient
+	overflows map[uint64]*overflow    // By credential.
 	rollCalls map[uint32][]uint64     // By shard, sorted.
 	flushes   map[[2]uint64]flushWait // By session and ticket.
 	health    map[uint32]placement.Health
@@ -74,7 +78,9 @@ type leader struct {
 	pacer         placement.Pacer // Only tendMap uses it.
 	activity      activity.Board
 	drivers       drivers
+	snapshotting  chan struct{} // See maxSnapshotting.
 	alerts        alerts
+	holds         holds
 	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
@@ -82,6 +88,7 @@ type leader struct {
 
 	pinWaits  map[realm.Session]time.Duration // Only expirePins uses it.
 	pinChecks pinChecks
+	tasks     runningTasks
 
 	reshaped       atomic.Bool            // A shard may have left a directory since the last search for those.
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
@@ -96,9 +103,9 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term), saves: latency.History{Since: time.Now().UnixNano()},
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
-		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
+		overflows: map[uint64]*overflow{}, stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
-		complaints: map[realm.Session]complaint{}, alerts: alerts{byShard: map[uint32]*shardAlert{}},
+		complaints: map[realm.Session]complaint{}, alerts: alerts{byShard: map[uint32]*shardAlert{}}, snapshotting: make(chan struct{}, maxSnapshotting),
 	}
 	for l.beginReign() != nil || l.adoptRestoredRoster() != nil || l.adoptRoster() != nil ||
 		l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
@@ -117,11 +124,14 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	defer clock.Wait()
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
+	defer s.group.Serve()()
 	for wire.Sleep(ctx, tick) == nil {
 		l.tendRecovery()
 		_ = l.raiseLevel() // A failure is tried again at the next tick.
 		l.fenceSilent()
 		l.expirePins()
+		l.expireTakes()
+		l.tasks.sweep()
 		l.weighComplaints()
 		l.tendMap()
 		l.tendCrews()

@@ -90,7 +90,7 @@ func (u update) enteredSince(position uint64) (entered map[uint64]bool, known bo
 func (l *leader) keepFindingLeavers() {
 	for due := true; wire.Sleep(l.ctx, wire.LongPoll) == nil; {
 		halted := l.machine.halted.Load()
-		if due = l.reshaped.Swap(false) || due || halted; due && !halted && l.isAtLevelThree() {
+		if due = l.reshaped.Swap(false) || due || halted; due && !halted {
 			due = !l.findLeavers()
 		}
 	}
@@ -169,7 +169,7 @@ func (l *leader) commitLeaving(ctx context.Context, leaving *pb.TimelineCommand_
 // findLeaversAt asks the shards that have just applied a change, apart from those that go down only with the timeline.
 // A caller is waiting, so it leaves a shard that is slow, or is adding up its sizes, to the next pass.
 func (l *leader) findLeaversAt(ctx context.Context, change *pb.Milestone) {
-	if len(change.GetVacated()) == 0 || !l.isAtLevelThree() {
+	if len(change.GetVacated()) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, tick)

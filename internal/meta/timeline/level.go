@@ -24,7 +24,7 @@ func checkKnown(command *pb.TimelineCommand) error {
 }
 
 // raise never lowers the level. A halted timeline makes no events, so the shards then hear of it in the next era.
-func (u update) raise(to int32) {
+func (u update) raise(to int32, lostMoves bool) {
 	if to <= u.totals.Level {
 		return
 	}
@@ -34,7 +34,7 @@ func (u update) raise(to int32) {
 	}
 	u.totals.Level = to
 	u.state.Omit(nil)
-	if was < level.One && u.level() >= level.Three { // Those releases kept no record of moves.
+	if lostMoves || was < level.One && u.level() >= level.Three { // The first two releases kept no record of moves.
 		u.totals.LostMovesUntil = u.next()
 	}
 	if u.totals.Recovery.GetStage() == pb.Recovery_HALTED {
@@ -58,14 +58,14 @@ func (u update) levelEra(ofShards int32) {
 	}
 }
 
-// raiseLevel brings the timeline's level and the roster's to the higher of the two. Either may be behind
-// after a recovery. A new leader does that before it serves anybody, and then at every tick.
+// raiseLevel brings the timeline's level and the roster's to the higher of the two, and to level.Lowest at least. Either may be
+// behind after a recovery. A new leader does that before it serves anybody, and then at every tick.
 func (l *leader) raiseLevel() error {
 	for {
 		var stored level.Level
 		var current *pb.Cluster
 		l.group.View(func(pebble.Reader) { stored, current = l.machine.level(), l.machine.roster })
-		least := &pb.Levels{Servers: int32(stored)}
+		least := &pb.Levels{Servers: int32(max(stored, level.Lowest)), Mounts: int32(level.Lowest)}
 		if stored < level.Two { // The cluster is new, or no node of its last release can connect.
 			least = &pb.Levels{Servers: int32(level.Highest), Mounts: int32(level.Highest)}
 		}
@@ -76,13 +76,22 @@ func (l *leader) raiseLevel() error {
 		if stored >= want {
 			return nil
 		}
-		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(want)}}); err != nil {
+		var command *pb.TimelineCommand
+		l.group.View(func(pebble.Reader) { command = l.machine.raiseCommand(want) })
+		if _, err := propose[pb.Empty](l.ctx, l, command); err != nil {
 			return err
 		}
 	}
 }
 
-func (l *leader) isAtLevelThree() (is bool) {
-	l.group.View(func(pebble.Reader) { is = l.machine.level() >= level.Three })
-	return is
+// mayLackEarlyMoves reports whether the first two releases may have moved directories, with no record of that and no raise that
+// has noted it. A backup does not say which release founded its cluster.
+func (m *Machine) mayLackEarlyMoves() bool {
+	isRaised := level.Two <= m.level() && m.level() < level.Four
+	return isRaised && m.totals.LostMovesUntil == 0 && (m.Origin.Or(0) < level.One || m.roster.GetRestoredFrom() != 0)
+}
+
+// raiseCommand leaves the choice to the leader, since a replica's origin is no part of the group's state.
+func (m *Machine) raiseCommand(to level.Level) *pb.TimelineCommand {
+	return &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(to)}, LostMoves: to >= level.Four && m.mayLackEarlyMoves()}
 }

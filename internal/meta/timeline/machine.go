@@ -18,6 +18,7 @@
 //	V sequence           pb.Snapshot: again, if it reserves its directory
 //	p sequence           pb.Snapshot: a pin
 //	k session            pb.PinHolds
+//	T take               pb.TakeInputs
 //	s session            pb.TimelineSession
 //	t session ticket     pb.SnapshotOutcome
 //	j store              the nonce of its last join
@@ -84,6 +85,7 @@ var (
 	sightingKeys = prefix.Byte('v')
 
 	reservationKeys = prefix.Byte('V')
+	takeInputKeys   = prefix.Byte('T')
 	renewalKeys     = prefix.Byte('N')
 
 	restoreIDKeys = prefix.Byte('I')
@@ -114,6 +116,8 @@ type Machine struct {
 	fenced    []*pb.Event
 	restores  map[uint64]*pb.Restore
 	schedules []*pb.Schedule // Replaced, never changed.
+	concerns  concerns
+	briefs    *briefs
 
 	halted atomic.Bool // A copy of recovering, for callers outside a View.
 }
@@ -135,15 +139,19 @@ func (m *Machine) Load(state pebble.Reader) error {
 	m.secret = nil
 	kv.Read(state, secretKey, func(secret []byte) { m.secret = bytes.Clone(secret) })
 	m.halted.Store(m.recovering())
-	m.pins = loadPins(state)
+	m.pins, m.concerns, m.briefs = loadPins(state), concerns{all: m.totals.Position}, &briefs{}
 	m.loadRestores(state)
 	m.loadSchedules(state)
 	return nil
 }
 
-// Events returns the next few events after a position.
-func (m *Machine) Events(state pebble.Reader, after uint64) (events []*pb.Event) {
+// Events returns the next few events after a position, for a shard. The caller must not change them.
+func (m *Machine) Events(state pebble.Reader, after uint64, shard realm.Shard) (events []*pb.Event) {
 	for position, size := after+1, 0; position <= m.totals.Position && size < maxEventBytes; position++ {
+		if short := m.briefs.find(position, uint32(shard)); short != nil {
+			events, size = append(events, short.event), size+short.size
+			continue
+		}
 		kv.Read(state, eventKeys.Uint(position), func(value []byte) {
 			events, size = append(events, kv.Decode[pb.Event](value)), size+len(value)
 		})
@@ -199,7 +207,7 @@ func (u update) apply(command *pb.TimelineCommand) any {
 	case *pb.TimelineCommand_Backup:
 		return u.changeBackups(what.Backup)
 	case *pb.TimelineCommand_Raise:
-		u.raise(what.Raise)
+		u.raise(what.Raise, command.LostMoves)
 	case *pb.TimelineCommand_Sighting:
 		u.recordSighting(what.Sighting)
 	case *pb.TimelineCommand_Open:
@@ -238,6 +246,12 @@ func (u update) apply(command *pb.TimelineCommand) any {
 		u.releasePins(realm.Session(what.ReleasePins))
 	case *pb.TimelineCommand_BreakPin:
 		u.breakPin(what.BreakPin)
+	case *pb.TimelineCommand_Take:
+		return u.once(what.Take.Ticket, func() *pb.SnapshotOutcome { return u.changeTake(what.Take) })
+	case *pb.TimelineCommand_RenewInputs:
+		u.renewInputs(what.RenewInputs)
+	case *pb.TimelineCommand_ExpireInputs:
+		u.expireInputs(what.ExpireInputs)
 	case *pb.TimelineCommand_Chore:
 		return u.chore(what.Chore)
 	case *pb.TimelineCommand_Decide:
@@ -272,4 +286,5 @@ func (u update) emit(event *pb.Event) {
 	u.totals.Position++
 	event.Position, event.Time = u.totals.Position, u.time
 	kv.Put(u.state, eventKeys.Uint(event.Position), event)
+	u.briefs.note(event, u.concerns.note(event))
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -29,7 +28,7 @@ func checkOlderMove(t *testing.T, levels ...level.Level) {
 	u.totals.Position = snapshot
 	u.placeDir(moved, readDir(u.state, moved), shot, nil)
 	for i, to := range levels {
-		u.Apply(u.state, uint64(i+1), kv.Encode(nil, &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(to)}}))
+		u.Apply(u.state, uint64(i+1), kv.Encode(nil, u.raiseCommand(to)))
 	}
 	if got := u.latestArrival(u.state, moved, shot); got <= snapshot || got >= u.next() {
 		t.Errorf("it came between the snapshots %d and %d, and is taken to have come at %d", snapshot, u.next(), got)
@@ -41,5 +40,29 @@ func TestAMoveByTheFirstReleasesCountsAfterAnUpgrade(t *testing.T) {
 }
 
 func TestAMoveByTheFirstReleasesCountsAfterTwoUpgrades(t *testing.T) {
-	known.Bug(t, "first-releases-moves-are-unknown", func(t *testing.T) { checkOlderMove(t, level.Two, level.Three) })
+	checkOlderMove(t, level.Two, level.Three, level.Four)
+}
+
+func TestOnlyAClusterThatMayLackMovesPaysForThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		origin           level.Level
+		backup, lostAt   uint64
+		from, to         level.Level
+		notesThePosition bool
+	}{
+		"of the first releases":      {level.Disk5, 0, 0, level.Three, level.Four, true},
+		"restored, so of any origin": {level.One, 7, 0, level.Three, level.Four, true},
+		"of a later release":         {level.One, 0, 0, level.Three, level.Four, false},
+		"with a position noted":      {level.Disk6, 7, 9, level.Three, level.Four, false},
+		"beside level 3 replicas":    {level.Disk6, 0, 0, level.Two, level.Three, false},
+		"at the raise after that":    {level.Disk6, 7, 0, level.Four, level.Four + 1, false},
+	} {
+		m := &Machine{
+			Origin: func() level.Level { return c.origin }, roster: &pb.Cluster{RestoredFrom: c.backup},
+			totals: &pb.TimelineTotals{Level: int32(c.from), LostMovesUntil: c.lostAt},
+		}
+		if got := m.raiseCommand(c.to).LostMoves; got != c.notesThePosition {
+			t.Errorf("a cluster %s notes the position: %v", name, got)
+		}
+	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -35,9 +34,7 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		choice.Position, newest, era, allowed = m.totals.Position, m.pins.newest(request.Dir), m.era(), inside(state, wire.Caller(ctx), request.Dir)
-		if m.level() >= level.Three {
-			shards = m.presentShards(state, request.Dir)
-		}
+		shards = m.presentShards(state, request.Dir)
 	})
 	if !allowed {
 		return nil, wire.Refused(syscall.EACCES)
@@ -89,7 +86,7 @@ func (l *leader) hasChanged(ctx context.Context, pin *pb.Snapshot, position uint
 }
 
 func (l *leader) holdPins(ctx context.Context, request *pb.HoldPinsRequest) (*pb.PinHolds, error) {
-	if request.Take.GetDraft() && (wire.Caller(ctx).ReadOnly || !l.isAtLevelThree()) {
+	if request.Take.GetDraft() && wire.Caller(ctx).ReadOnly {
 		return nil, wire.Refused(syscall.EROFS)
 	}
 	if former := request.Former; former != nil && l.guardSession(ctx, former.Session, former.Pass) != nil {

@@ -15,8 +15,10 @@ type pinTable struct {
 	snapshots map[uint64]*pb.Snapshot // By sequence.
 	byDir     map[uint64][]uint64     // The sequences of those that tasks share, ascending.
 	holds     map[realm.Session]*pb.PinHolds
+	inputs    map[uint64]*pb.TakeInputs // By take.
 
-	holders     counts            // By sequence.
+	holders     counts            // By sequence: sessions and takes.
+	inputCounts counts            // By credential: the sequences in its inputs.
 	sessions    counts            // By credential: its records in holds.
 	credentials map[uint64]counts // By credential, and then by sequence.
 }
@@ -34,12 +36,16 @@ func loadPins(state pebble.Reader) *pinTable {
 	t := &pinTable{
 		snapshots: map[uint64]*pb.Snapshot{}, byDir: map[uint64][]uint64{}, holds: map[realm.Session]*pb.PinHolds{},
 		holders: counts{}, sessions: counts{}, credentials: map[uint64]counts{},
+		inputs: map[uint64]*pb.TakeInputs{}, inputCounts: counts{},
 	}
 	for _, value := range kv.Under(state, pinKeys) {
 		t.add(kv.Decode[pb.Snapshot](value))
 	}
 	for key, value := range kv.Under(state, pinHoldKeys) {
 		t.setHolds(realm.Session(key.LastUint()), kv.Decode[pb.PinHolds](value))
+	}
+	for key, value := range kv.Under(state, takeInputKeys) {
+		t.setInputs(key.LastUint(), kv.Decode[pb.TakeInputs](value))
 	}
 	return t
 }
@@ -94,5 +100,22 @@ func (t *pinTable) count(holds *pb.PinHolds, change int) {
 	}
 	if t.sessions.add(holds.Credential, change); t.sessions[holds.Credential] == 0 {
 		delete(t.credentials, holds.Credential)
+	}
+}
+
+// setInputs takes nil to forget the take.
+func (t *pinTable) setInputs(take uint64, inputs *pb.TakeInputs) {
+	t.countInputs(t.inputs[take], -1)
+	if delete(t.inputs, take); inputs != nil {
+		t.inputs[take] = inputs
+	}
+	t.countInputs(inputs, +1)
+}
+
+func (t *pinTable) countInputs(inputs *pb.TakeInputs, change int) {
+	for _, sequence := range inputs.GetSequences() {
+		if t.inputCounts.add(inputs.Credential, change); t.snapshots[sequence] != nil {
+			t.holders.add(sequence, change)
+		}
 	}
 }

@@ -106,7 +106,11 @@ func (u update) putHolds(session realm.Session, holds *pb.PinHolds) {
 	} else {
 		kv.Put(u.state, pinHoldKeys.Uint(uint64(session)), holds)
 	}
-	for _, sequence := range old.GetSequences() {
+	u.deleteUnheld(old.GetSequences())
+}
+
+func (u update) deleteUnheld(sequences []uint64) {
+	for _, sequence := range sequences {
 		if pin := u.pins.snapshots[sequence]; pin != nil && u.pins.holders[sequence] == 0 {
 			u.deletePin(pin)
 		}

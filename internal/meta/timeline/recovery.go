@@ -361,7 +361,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 				err = fmt.Errorf("shard %d, which is applying the timeline's events", i+1)
 			}
 			isOnlyOlder := m.era() <= shard.Position && shard.Position < m.totals.Forgotten
-			lostMoves = lostMoves || !follows && !isOnlyOlder && m.level() >= level.Three
+			lostMoves = lostMoves || !follows && !isOnlyOlder
 			used, restores, known = max(used, shard.Position, shard.Serial), max(restores, shard.LastRestore), append(known, shard.Map)
 		}
 		resumed = m.resumable(state, standings)
@@ -426,7 +426,7 @@ func (l *leader) stopInRecovery(number uint64, cause error) {
 
 func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	l.recoveryAwaits.Store(new("the comparison of the shards' directories"))
-	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend, MayKeepRemains: func() error { return knowRemains(l.crews()) }}
+	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
 	l.group.View(func(state pebble.Reader) {
 		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: l.allDirs, Dir: l.dir}
 		for _, keys := range []kv.Key{snapshotKeys, pinKeys} {
@@ -438,7 +438,6 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 			job.Timeline.Postponed = append(job.Timeline.Postponed, kv.Decode[pb.Restore](value))
 		}
 		job.Timeline.Dismissed, job.Timeline.Schedules = dismissed(state), l.machine.totals.Schedules
-		job.Undoable = l.machine.level() >= level.Three
 	})
 	if err := job.Run(l.ctx); err != nil {
 		return err
@@ -531,11 +530,6 @@ func (l *leader) checkEra(milestone *pb.Milestone) (err error) {
 }
 
 func (l *leader) acceptRecovery(ctx context.Context, request *pb.AcceptRecoveryRequest) (*pb.Recovery, error) {
-	step := &pb.RecoveryStep{What: &pb.RecoveryStep_Accept{Accept: request.Era}}
-	l.group.View(func(pebble.Reader) {
-		if l.machine.level() >= level.Three {
-			step.KeepBackups, step.ForgetTaken = request.KeepBackups, true
-		}
-	})
+	step := &pb.RecoveryStep{What: &pb.RecoveryStep_Accept{Accept: request.Era}, KeepBackups: request.KeepBackups, ForgetTaken: true}
 	return l.proposeStep(ctx, step)
 }

@@ -54,7 +54,7 @@ func (u update) inherit(former string) {
 // isLateHeir recognises a renewal that no session has lived through, as after an expiry.
 // The key of a revoked credential proves nothing, since another supervisor may have stolen it.
 func (m *Machine) isLateHeir(state pebble.Reader, caller credential.Holder) bool {
-	return caller.ReplacedName != "" && caller.Role == credential.Supervisor && m.level() >= level.Three &&
+	return caller.ReplacedName != "" && caller.Role == credential.Supervisor &&
 		!roster.Revoked(m.roster, caller.Replaces) && !slices.Contains(namesOf(state, caller.Name), caller.ReplacedName)
 }
 

@@ -253,6 +253,9 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	if step.TakeUndo {
 		return u.takeUndo(job)
 	}
+	if step.Closing {
+		return u.beginClosing(job)
+	}
 	if step.Errno != 0 && u.level() >= level.One { // Before, it came with the last stage.
 		if job.Stage != pb.Restore_BUILDING {
 			return wire.Unavailable("it is switching names, and can no longer be refused (%v)", syscall.Errno(step.Errno))
@@ -283,6 +286,8 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 		job.Shards = union(job.Shards, union(readDir(u.state, job.Top).GetShards(), readDir(u.state, job.Occupant).GetShards()))
 		job.Stage, job.Levels, news.Restore = step.Stage, step.Levels, job
 		keepWide(job, step)
+		// A recovery's own rollbacks have no readers.
+		job.Gradual, job.Closing = step.Gradual && u.level() >= level.Four && !u.recovering(), false
 	}
 	if proto.Size(news) > 0 {
 		u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: news}})
@@ -291,6 +296,16 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 		u.forgetRestore(job)
 		u.markRestored(job)
 		u.answerRestore(job, step.Errno)
+	}
+	return &pb.Empty{}
+}
+
+// beginClosing tells the shards to stop showing what a gradual switch has replaced.
+func (u update) beginClosing(job *pb.Restore) any {
+	if wire.IsGradual(job) && !job.Closing {
+		job.Closing = true
+		kv.Put(u.state, restoreKeys.Uint(job.Number), job)
+		u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
 	}
 	return &pb.Empty{}
 }

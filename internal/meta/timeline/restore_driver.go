@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -15,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/timeline/restore"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -83,7 +83,7 @@ func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
 	if job.Aborted {
 		err = l.discard(job.Number)
 	} else {
-		err = restore.Run(l.ctx, l.router, restorer{l}, job, names)
+		err = restore.Run(l.ctx, l.router, restorer{l}, job, names, cmp.Or(l.config.GradualFrom, restore.GradualFrom))
 	}
 	if err != nil && !errors.Is(err, syscall.ECANCELED) {
 		l.stopInRecovery(job.Number, err)
@@ -147,6 +147,15 @@ func (r restorer) Shards(dir uint64) (shards []uint32) {
 	return shards
 }
 
+func (r restorer) GradualShards(restore uint64) (shards []uint32) {
+	r.group.View(func(pebble.Reader) {
+		if job := r.machine.restores[restore]; wire.IsGradual(job) {
+			shards = job.Shards
+		}
+	})
+	return shards
+}
+
 func (r restorer) Position() (position uint64) {
 	r.group.View(func(pebble.Reader) { position = r.machine.totals.Position })
 	return position
@@ -164,11 +173,6 @@ func (r restorer) Depth(dir uint64) (depth int) {
 func (r restorer) Height(dir uint64) (levels int) {
 	r.group.View(func(state pebble.Reader) { levels = height(readDir(state, dir)) })
 	return levels
-}
-
-func (r restorer) KeepsLocks() (keeps bool) {
-	r.group.View(func(pebble.Reader) { keeps = r.machine.level() >= level.Three })
-	return keeps
 }
 
 func (r restorer) HasSnapshots(dir uint64) (has bool) {
@@ -206,7 +210,7 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 		return nil, err
 	}
 	request.Restore, request.Asker, request.SnapshotName = askedRestore(request.Restore), askerOf(ctx), nil
-	request.Restore.ListsForerunners = l.isAtLevelThree()
+	request.Restore.ListsForerunners = true
 	// A refusal goes through the log too, so that a ticket has one answer. A repeat of
 	// this request may be carried out meanwhile, and be the very reason for the refusal.
 	err := l.guardRestore(ctx, request)

@@ -14,6 +14,7 @@ var Schema = kv.Schema{
 	"V": {Message: &pb.Snapshot{}},
 	"p": {Message: &pb.Snapshot{}},
 	"k": {Message: &pb.PinHolds{}},
+	"T": {Message: &pb.TakeInputs{}},
 	"s": {Message: &pb.TimelineSession{}},
 	"t": {Message: &pb.SnapshotOutcome{}},
 	"m": {Message: &pb.MapChange{}},

@@ -38,9 +38,9 @@ func (l *leader) seed(request *pb.FollowRequest) (*pb.Events, error) {
 			l.seeding = &seeding{request.Shard, m.totals.Position, m.era(), m.totals.Level, kv.Open(state, prefix, prefix.End())}
 		})
 	}
-	page := &pb.Seed{From: request.Seeded, To: &pb.Seed_Mark{Position: l.seeding.position}, Era: l.seeding.era, Level: l.seeding.level}
+	page := &pb.Seed{From: request.Seeded, To: &pb.SeedMark{Position: l.seeding.position}, Era: l.seeding.era, Level: l.seeding.level}
 	if page.From.GetPosition() != l.seeding.position {
-		page.From = &pb.Seed_Mark{Position: l.seeding.position}
+		page.From = &pb.SeedMark{Position: l.seeding.position}
 	}
 	cursor, size := l.seeding.cursor, 0
 	for more := cursor.SeekGE(page.From.Key); more; {

@@ -26,6 +26,9 @@ const (
 	maxLabel = 1024
 	// maxFlush bounds how long a snapshot waits for writers.
 	maxFlush = time.Minute
+	// maxSnapshotting bounds the requests for snapshots and deletions that are in the log and not yet applied. A shard that is on
+	// alert waits for those before each commit (R2), so the rest of a crowd waits outside. No shard can keep one of them waiting.
+	maxSnapshotting = 64
 	// ownFlushes and commonFlushes are a credential's share of such waits (see package share).
 	// Each is remembered for up to twice maxFlush.
 	ownFlushes    = 16
@@ -40,6 +43,8 @@ type Config struct {
 	ReplaceAfter time.Duration
 	// OutAfter is how long a store may be silent before its data is copied elsewhere.
 	OutAfter time.Duration
+	// GradualFrom replaces restore.GradualFrom, unless it is 0.
+	GradualFrom int
 }
 
 // Service answers calls to the timeline while this node leads it.
@@ -65,10 +70,15 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.DeleteSnapshot, (*leader).deleteSnapshot)
 	handle(s, wire.DeleteMarker, (*leader).deleteMarker)
 	handle(s, wire.ConfirmSnapshot, (*leader).confirmSnapshot)
+	handle(s, wire.ConfirmEdition, (*leader).confirmEdition)
 	handle(s, wire.FindPin, (*leader).findPin)
 	handle(s, wire.HoldPins, (*leader).holdPins)
 	handle(s, wire.Pins, (*leader).listPins)
 	handle(s, wire.BreakPin, (*leader).breakPin)
+	handle(s, wire.Take, (*leader).take)
+	handle(s, wire.Input, (*leader).input)
+	handle(s, wire.NoteTask, (*leader).noteTask)
+	handle(s, wire.Tasks, (*leader).tasksBelow)
 	handle(s, wire.Join, (*leader).join)
 	handle(s, wire.Report, (*leader).report)
 	handle(s, wire.Vouch, (*leader).vouch)
@@ -159,6 +169,14 @@ func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand)
 		}
 		until = l.ctx
 	}
+	if command.GetCreate() != nil || command.GetDelete() != nil {
+		select {
+		case l.snapshotting <- struct{}{}:
+			defer func() { <-l.snapshotting }()
+		case <-ctx.Done():
+			return nil, wire.Unavailable("many other snapshots are being made or deleted")
+		}
+	}
 	command.Time = time.Now().UnixNano()
 	return replica.Ask[R](until, l.group, kv.Encode(nil, command))
 }
@@ -170,13 +188,12 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
 	}
-	if request.Draft != 0 && (request.Snapshot.Reserves || request.Replaces != 0 || !l.isAtLevelThree()) {
+	if request.Draft != 0 && (request.Snapshot.Reserves || request.Replaces != 0) {
 		return nil, wire.Refused(syscall.EINVAL)
 	}
-	if (request.Snapshot.Reserves || request.Replaces != 0) && l.isAtLevelThree() {
+	if request.Snapshot.Reserves || request.Replaces != 0 {
 		return l.createReserved(ctx, request)
 	}
-	request.Replaces = 0
 	request.Snapshot = asked(request.Snapshot)
 	if err := l.flush(ctx, request.Ticket, request.Snapshot.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
 		return nil, err
@@ -351,6 +368,7 @@ func (l *leader) awaitEvents(ctx context.Context, request *pb.FollowRequest) *pb
 	if request.Applied == 0 {
 		reply.Secret = l.secret
 	}
+	held := false
 	_ = l.group.Await(poll, func(state pebble.Reader) bool {
 		m := l.machine
 		if recovery := m.totals.Recovery; recovery.GetStage() == pb.Recovery_MENDING && request.Applied < recovery.Era {
@@ -364,9 +382,16 @@ func (l *leader) awaitEvents(ctx context.Context, request *pb.FollowRequest) *pb
 		if !request.Lost && !m.recovering() {
 			l.noteApplied(request.Shard, request.Applied)
 		}
-		reply.Events = m.Events(state, request.Applied)
-		return len(reply.Events) > 0
+		if held = request.Patient && m.totals.Position > request.Applied; !held {
+			reply.Events = m.Events(state, request.Applied, realm.Shard(request.Shard))
+		}
+		return held || len(reply.Events) > 0
 	})
+	if held {
+		l.holdBack(poll, request)
+		request.Patient = false
+		return l.awaitEvents(ctx, request)
+	}
 	return reply
 }
 
@@ -389,6 +414,7 @@ func (l *leader) reach(ctx context.Context, milestone *pb.Milestone) (*pb.Empty,
 }
 
 func (l *leader) awaitShards(ctx context.Context, milestone *pb.Milestone) error {
+	l.holds.hurry(milestone)
 	for {
 		l.mu.Lock()
 		behind := slices.IndexFunc(milestone.GetShards(), func(shard uint32) bool { return l.applied[shard] < milestone.Position })

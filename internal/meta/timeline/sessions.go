@@ -32,6 +32,10 @@ const (
 	maxClientName = 256
 	// maxHoldUp bounds each line about a stuck client.
 	maxHoldUp = 256
+	// forgetStuckAfter is how long the report of a stuck client counts.
+	forgetStuckAfter = 5 * wire.HeartbeatEvery
+	// maxOverflowing bounds the credentials that a list of sessions names as incomplete.
+	maxOverflowing = 16
 	// sessionPageBytes is where a list of sessions is cut. Nothing limits how many credentials have some.
 	sessionPageBytes = 2 << 20
 )
@@ -130,6 +134,12 @@ type stuckClient struct {
 	resets  uint64 // As in pb.HeartbeatRequest.
 }
 
+// overflow notes that a stuck client of some credential has lately been refused a place in the list.
+type overflow struct {
+	name   string // The credential's.
+	silent time.Duration
+}
+
 // freed reports whether the client has only said that it has carried out a reset.
 func (c *stuckClient) freed() bool { return c.resets > 0 && len(c.holdUps) == 0 }
 
@@ -214,13 +224,13 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		reply = &pb.HeartbeatReply{
-			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
+			Map:       l.mapNews.since(l.machine.cluster, realm.Position(request.MapPosition)),
 			Limited:   l.machine.totals.Quotas > 0,
 			Era:       l.machine.era(),
 			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
 		reply.AllowanceBytes = l.spare / allowanceOneIn / uint64(len(l.machine.sessions)+1) // The caller may be about to open one.
-		if request.UsesSiteCaches && l.machine.level() >= level.Three && !wire.Trusted(wire.Caller(ctx)) {
+		if request.UsesSiteCaches && !wire.Trusted(wire.Caller(ctx)) {
 			reply.AttestKey = l.key.AttestKey()
 		}
 		l.saves.Add(time.Now(), request.Saves)
@@ -254,6 +264,7 @@ func (l *leader) noteStuckLocked(caller credential.Holder, origin netip.Addr, re
 	if earlier == nil && l.stuckShare.HasRoom(id, caller.Serial) {
 		l.stuckShare.Note(id, caller.Serial, 1)
 	} else if earlier == nil && !l.stuckPlaces.take(id, caller.Serial, origin) {
+		l.overflows[caller.Serial] = &overflow{name: caller.Name}
 		return false, wire.Denied(syscall.EUSERS, "the credential %q has %d stuck clients already", caller.Name, l.stuckShare.Common)
 	}
 	reset = earlier != nil && earlier.reset && earlier.resets == request.Resets
@@ -266,10 +277,15 @@ func (l *leader) noteStuckLocked(caller credential.Holder, origin netip.Addr, re
 // are stale. An ended session's deadlines go at once, since nothing bounds the sessions that come and go.
 func (l *leader) forgetOldLocked() {
 	for id, client := range l.stuck {
-		if client.silent += tick; client.silent > 5*wire.HeartbeatEvery {
+		if client.silent += tick; client.silent > forgetStuckAfter {
 			delete(l.stuck, id)
 			l.stuckShare.Note(id, 0, 0)
 			l.stuckPlaces.free(id)
+		}
+	}
+	for serial, noted := range l.overflows {
+		if noted.silent += tick; noted.silent > forgetStuckAfter {
+			delete(l.overflows, serial)
 		}
 	}
 	for ticket, flush := range l.flushes {
@@ -351,10 +367,21 @@ func (l *leader) listSessions(ctx context.Context, request *pb.SessionsRequest) 
 	size := 0
 	for i, state := range all {
 		if size += proto.Size(state); size > sessionPageBytes {
-			return &pb.SessionsReply{Sessions: all[:i+1], Resume: state.Session.Id}, nil
+			return &pb.SessionsReply{Sessions: all[:i+1], Resume: state.Session.Id, Overflowing: l.overflowing()}, nil
 		}
 	}
-	return &pb.SessionsReply{Sessions: all}, nil
+	return &pb.SessionsReply{Sessions: all, Overflowing: l.overflowing()}, nil
+}
+
+// overflowing returns the first few credentials whose stuck clients are not all listed.
+func (l *leader) overflowing() (holders []*pb.Holder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	serials := slices.Sorted(maps.Keys(l.overflows))
+	for _, serial := range serials[:min(len(serials), maxOverflowing)] {
+		holders = append(holders, &pb.Holder{Name: l.overflows[serial].name, Serial: serial})
+	}
+	return holders
 }
 
 func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (all []*pb.SessionsReply_State) {

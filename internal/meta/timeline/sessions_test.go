@@ -16,7 +16,7 @@ import (
 )
 
 func TestACredentialHasAShareOfStuckClients(t *testing.T) {
-	l := &leader{stuck: map[realm.Session]*stuckClient{}, stuckShare: share.Ledger{Common: 2}}
+	l := &leader{stuck: map[realm.Session]*stuckClient{}, overflows: map[uint64]*overflow{}, stuckShare: share.Ledger{Common: 2}}
 	stuck := func(session, serial uint64) error {
 		_, err := l.noteStuckLocked(credential.Holder{Serial: serial}, netip.Addr{}, &pb.HeartbeatRequest{Session: session})
 		return err
@@ -33,7 +33,7 @@ func TestACredentialHasAShareOfStuckClients(t *testing.T) {
 }
 
 func TestAStuckMountIsListedWhateverAnotherMachineReports(t *testing.T) {
-	l := &leader{stuck: map[realm.Session]*stuckClient{}, stuckShare: share.Ledger{Common: 2}}
+	l := &leader{stuck: map[realm.Session]*stuckClient{}, overflows: map[uint64]*overflow{}, stuckShare: share.Ledger{Common: 2}}
 	report := func(address string, first, last uint64) {
 		for session := first; session <= last; session++ {
 			_, _ = l.noteStuckLocked(credential.Holder{Serial: 7}, netip.MustParseAddr(address), &pb.HeartbeatRequest{Session: session}) // Only the list counts.
@@ -51,6 +51,33 @@ func TestAStuckMountIsListedWhateverAnotherMachineReports(t *testing.T) {
 	}
 	if len(l.stuckPlaces.count) > 0 {
 		t.Errorf("silent clients keep their places: %v", l.stuckPlaces.count)
+	}
+}
+
+// No address tells these reports apart.
+func TestAStuckMountIsListedOrElseTheListSaysThatItIsIncomplete(t *testing.T) {
+	l := &leader{stuck: map[realm.Session]*stuckClient{}, overflows: map[uint64]*overflow{}, stuckShare: share.Ledger{Common: 2}}
+	report := func(sessions ...uint64) {
+		l.forgetOldLocked()
+		for _, session := range sessions {
+			_, _ = l.noteStuckLocked(credential.Holder{Name: "farm", Serial: 7}, netip.Addr{}, &pb.HeartbeatRequest{Session: session}) // Only the list counts.
+		}
+	}
+	const honest = 3
+	if report(1, 2); len(l.overflowing()) > 0 {
+		t.Errorf("all are listed, but the list names %v", l.overflowing())
+	}
+	for range 2 * forgetStuckAfter / tick {
+		report(1, 2, honest, 1, 2)
+		if named := l.overflowing(); len(named) != 1 || named[0].Name != "farm" || named[0].Serial != 7 {
+			t.Fatalf("two reports have kept the third out, and the list names %v", named)
+		}
+	}
+	for range 3 * forgetStuckAfter / tick {
+		report(honest)
+	}
+	if l.stuck[honest] == nil || len(l.overflowing()) > 0 {
+		t.Errorf("once the others are silent it is listed as %v, and the list names %v", l.stuck[honest], l.overflowing())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -18,10 +19,16 @@ import (
 // the leader promises a busy reader that the snapshot will exist for one more term (R17), and a
 // deletion waits for such promises to run out. Nothing is recalled, and no client is waited for.
 // A client that deletes the snapshot itself gives its promise up, and so waits only for other readers.
+// Stores and site caches get the same promises, of pins too, for as long as they pass a snapshot's listings on.
 
 type snapshotName struct {
 	dir  uint64
 	name string
+}
+
+// pinName is in no directory.
+func pinName(sequence uint64) snapshotName {
+	return snapshotName{name: strconv.FormatUint(sequence, 10)}
 }
 
 // snapshotTerms are the promises of one leadership.
@@ -121,6 +128,9 @@ func deletedBy(command *pb.TimelineCommand) (names []snapshotName) {
 	if request := command.GetDelete(); request != nil {
 		names = append(names, snapshotName{request.Dir, string(request.Name)})
 	}
+	if sequence := command.GetBreakPin(); sequence != 0 {
+		names = append(names, pinName(sequence))
+	}
 	for _, name := range command.GetChore().GetExpire() {
 		names = append(names, snapshotName{command.GetChore().Dir, string(name)})
 	}
@@ -150,6 +160,21 @@ func (l *leader) confirmSnapshot(ctx context.Context, asked *pb.ConfirmSnapshotR
 		snapshot := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(asked.Dir).Bytes(asked.Name))
 		reply.Promised = snapshot != nil && snapshot.Sequence == asked.Sequence && l.ctx.Err() == nil && !l.machine.isUndoUnderWay(snapshot) &&
 			inside(state, wire.Caller(ctx), asked.Dir) && l.snapshotTerms.promise(snapshotName{asked.Dir, string(asked.Name)}, asked.Token)
+	})
+	return reply, nil
+}
+
+// confirmEdition promises under the token 0, which nobody can give up.
+func (l *leader) confirmEdition(ctx context.Context, asked *pb.ConfirmEditionRequest) (*pb.ConfirmSnapshotReply, error) {
+	if len(asked.SealedName) > 0 {
+		dir, name, _ := l.key.OpenName(asked.SealedName) // No snapshot is in directory 0.
+		return l.confirmSnapshot(ctx, &pb.ConfirmSnapshotRequest{Sequence: asked.Snapshot, Dir: dir, Name: name})
+	} else if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	reply := &pb.ConfirmSnapshotReply{}
+	l.group.View(func(pebble.Reader) {
+		reply.Promised = l.machine.pins.snapshots[asked.Snapshot] != nil && l.ctx.Err() == nil && l.snapshotTerms.promise(pinName(asked.Snapshot), 0)
 	})
 	return reply, nil
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -99,6 +100,7 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 		l.log.Warn("a disk has got a removed store's id in a history that was undone, and joins under another", "store", request.Id, "address", request.Address)
 		request.Id = 0
 	}
+	request.Domain = l.spell(request.Domain)
 	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
 	if err != nil {
 		return nil, err
@@ -109,6 +111,15 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	defer l.mu.Unlock()
 	l.health[reply.Id], l.joined = l.health[reply.Id].Joined(), true
 	return reply, nil
+}
+
+// spell returns the cluster's spelling of a failure domain. The first stores of a new one may join all at once.
+func (l *leader) spell(domain string) string {
+	if spelling, known := l.clusterMap().Spelling(domain); known {
+		return spelling
+	}
+	spelling, _ := l.newDomains.LoadOrStore(placement.DomainKey(domain), strings.TrimSpace(domain))
+	return spelling.(string)
 }
 
 // runsElsewhere tells a disk that has moved from one that has been replaced or copied. If the other
@@ -145,7 +156,7 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 	}
 	l.group.View(func(pebble.Reader) {
 		m := l.machine
-		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
+		reply = &pb.ReportReply{Position: m.totals.Position, Map: l.mapNews.since(m.cluster, realm.Position(request.MapPosition))}
 		reply.Roster, reply.Recovery, reply.Restores = m.rosterAfter(request.RosterVersion), m.totals.Recovery, m.totals.Restores
 		reply.Backups = m.totals.Backups
 		for _, event := range slices.Backward(m.fenced) {
@@ -204,7 +215,9 @@ func (l *leader) plan(cluster *placement.Map) *pb.MapChange {
 }
 
 func (l *leader) policy() placement.Policy {
-	return placement.Policy{OutAfter: l.config.OutAfter, Now: time.Now()}
+	policy := placement.Policy{OutAfter: l.config.OutAfter, Now: time.Now()}
+	l.group.View(func(pebble.Reader) { policy.Keeping = l.machine.totals.Recovery.GetPending() })
+	return policy
 }
 
 func (l *leader) storeHealth() map[uint32]placement.Health {

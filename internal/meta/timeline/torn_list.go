@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -117,11 +116,9 @@ func (l *leader) visitTraces(shard realm.Shard, standing *pb.ShardStanding, firs
 // Either they never ended, or a shard has gone back to before their end, or has gone on without them.
 func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) error {
 	var intact uint64
-	var highest level.Level
 	found := map[uint64]*pb.RestoreTrace{} // Nil for one that is whole.
 	l.group.View(func(pebble.Reader) {
 		intact = l.machine.totals.Position // A shard that went back together with the timeline may not know it.
-		highest = l.machine.level()
 		for number, job := range l.machine.restores {
 			if !job.Aborted {
 				found[number] = wire.TraceOf(job)
@@ -129,7 +126,7 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 		}
 	})
 	for _, shard := range standings {
-		if highest = max(highest, level.Level(shard.Level)); shard.Intact != nil {
+		if shard.Intact != nil {
 			intact = min(intact, *shard.Intact)
 		}
 	}
@@ -142,7 +139,7 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 			} else if shelf.GetPosition() > reopened[trace.Number].GetShelf().GetPosition() {
 				reopened[trace.Number] = trace
 			}
-			if id := idOf(trace); len(id) > 0 && highest >= level.Three {
+			if id := idOf(trace); len(id) > 0 {
 				ids[trace.Number] = id
 			}
 			apart.note(uint32(i+1), trace)

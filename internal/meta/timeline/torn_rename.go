@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
@@ -27,9 +26,7 @@ import (
 func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, err error) {
 	var mark []byte
 	var stopped, repeated []*pb.RestoreTrace
-	var shelve bool
 	l.group.View(func(state pebble.Reader) {
-		shelve = l.machine.level() >= level.Three
 		mark, stopped = fmt.Appendf(nil, "%s%d", realm.HalfDoneMark, l.machine.era()), stoppedTraces(state)
 		for _, trace := range stopped {
 			if isRepeated(state, trace) {
@@ -47,7 +44,7 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 		if place == nil {
 			continue
 		}
-		step := &pb.RecoveryStep_SetAside{Restore: trace.Number, From: place, Shelve: shelve}
+		step := &pb.RecoveryStep_SetAside{Restore: trace.Number, From: place, Shelve: true}
 		if len(place.Name) == 0 {
 			step.To, err = append([]byte("*"), mark...), l.renameAllInRoot(func(place *pb.Place) ([]*pb.ShardMend, error) {
 				_, mends, err := l.planRename(place, mark)

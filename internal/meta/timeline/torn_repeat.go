@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -27,9 +26,8 @@ import (
 func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err error) {
 	var stopped []*pb.RestoreTrace
 	var eraBegan int64
-	var stored level.Level
 	l.group.View(func(state pebble.Reader) {
-		stopped, eraBegan, stored = stoppedTraces(state), l.machine.totals.Recovery.GetTime(), l.machine.level()
+		stopped, eraBegan = stoppedTraces(state), l.machine.totals.Recovery.GetTime()
 	})
 	for _, trace := range stopped {
 		job := switched(trace.Number, standings)
@@ -45,10 +43,10 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 		if !isTorn(job, shards, standings) {
 			continue
 		}
-		if stored >= level.Three && trace.Shelf == nil { // What an earlier recovery has put in lost+found is out of a repeat's reach.
+		if trace.Shelf == nil { // What an earlier recovery has put in lost+found is out of a repeat's reach.
 			job.Repeat = describeRepeat(job, shards, standings, eraBegan)
 		} else {
-			job.Snapshot = &pb.Snapshot{} // This has it refused. A leader of the last release would take back later saves.
+			job.Snapshot = &pb.Snapshot{} // This has it refused.
 		}
 		_, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Repeat{Repeat: job}})
 		l.group.View(func(state pebble.Reader) { found = stoppedTrace(state, trace.Number).GetUndo() != nil })

@@ -3,8 +3,6 @@ package timeline
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"syscall"
@@ -89,21 +87,6 @@ func (l *leader) serverPrograms() (servers []*pb.UpgradeStatus_Server, _ error) 
 		servers = append(servers, server)
 	}
 	return servers, nil
-}
-
-// knowRemains names what a recovery waits for, unless every meta that is up and has a seat knows what is lost of remains.
-func knowRemains(current *pb.Cluster, metas roster.Health) error {
-	if roster.Level(current) >= level.Three {
-		return nil
-	} else if metas.Unheard(current) {
-		return errors.New("word of what the meta nodes run")
-	}
-	for _, address := range current.Metas {
-		if heard := metas[address]; heard.Program() != nil && roster.Tenure(current, address) != 0 && wire.LevelOf(heard.Program()) < level.Three {
-			return fmt.Errorf("the upgrade of %s, whose release would serve older files in the remains of a snapshot", address)
-		}
-	}
-	return nil
 }
 
 func (m *Machine) listOldMounts(status *pb.UpgradeStatus) {

@@ -34,7 +34,7 @@ type Handle struct {
 	process *os.Process
 }
 
-// Open returns the process of a thread that is waiting for the mount, or nil if it is hidden.
+// Open returns the process of a thread that is waiting for the mount, or nil if it has gone.
 func Open(thread uint32) *Handle {
 	id := Process(thread)
 	if id == 0 {

@@ -1,7 +1,8 @@
 // Package caller looks up the thread behind a FUSE request, of which the kernel says little. It is the only part of the
-// mount that reads other processes' files in procfs. Of their memory it reads only the list of buffers of a readv or a writev, and how a path begins.
+// mount that reads other processes' files in procfs. Of their memory it reads only a change's paths, and the list of buffers of a readv or a writev.
 //
-// A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it but what a Host shows.
+// Every caller is in the mount's pid namespace, or in one below it: package device refuses the others.
+// The thread id is 0 only in the requests that the kernel makes by itself.
 package caller
 
 import (
@@ -12,30 +13,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// procfsIsOurs reports whether procfs numbers processes as the kernel's requests do.
-var procfsIsOurs = sync.OnceValue(func() bool {
-	self, err := os.Readlink("/proc/self")
-	return err == nil && self == strconv.Itoa(os.Getpid())
-})
-
-// IsVisible reports whether procfs shows a thread.
-func IsVisible(thread uint32) bool { return thread != 0 && procfsIsOurs() }
-
 func pathOf(thread uint32, name string) string {
 	return fmt.Sprintf("/proc/%d/task/%[1]d/%s", thread, name)
 }
 
-// read returns one of a thread's files, or "" if the thread is hidden, has gone or may not be looked at.
+// read returns one of a thread's files, or "" if the thread has gone or may not be looked at.
 func read(thread uint32, name string) string {
-	if !IsVisible(thread) {
-		return ""
-	}
 	text, _ := os.ReadFile(pathOf(thread, name))
 	return string(text)
 }
@@ -82,7 +70,7 @@ func Exists(thread uint32) bool {
 
 // InProcess reports whether a thread belongs to a process. It takes one system call, which sends no signal.
 func InProcess(thread, process uint32) bool {
-	if !IsVisible(thread) {
+	if thread == 0 {
 		return false
 	}
 	err := unix.Tgkill(int(process), int(thread), 0)
@@ -106,6 +94,12 @@ func (s stat) value(number int) (parsed uint64) {
 	return parsed
 }
 
+// IsRingWorker reports whether a thread is a worker of io_uring. That takes no right to trace it.
+func IsRingWorker(thread uint32) bool {
+	const flags, ioWorker = 9, 0x10
+	return statOf(thread).value(flags)&ioWorker != 0
+}
+
 // IsDying reports whether a fatal signal is pending for a thread, or has begun to end it.
 func IsDying(thread uint32) bool {
 	const flags, pending, exitCode = 9, 31, 52
@@ -118,10 +112,19 @@ func IsDying(thread uint32) bool {
 // DiesOfSignal reports whether a signal is ending a thread's process, and the kernel is closing its files. Unlike
 // IsDying it is false for the threads of a process that exits, and it does not wait for one that is in an exec.
 func DiesOfSignal(thread uint32) bool {
-	const exitCode, signalBits = 52, 0x7f
-	status := read(thread, "status")
+	const flags, exitCode = 9, 52
+	const signalled, signalBits = 0x400, 0x7f
 	// A thread gives up its memory before its files.
-	return status != "" && !strings.Contains(status, "\nVmSize:") && statOf(thread).value(exitCode)&signalBits != 0
+	if status := read(thread, "status"); status == "" || strings.Contains(status, "\nVmSize:") {
+		return false
+	}
+	if statOf(thread).value(exitCode)&signalBits != 0 {
+		return true
+	}
+	// Those who may not see its namespaces read 0 for the exit code, but can read the flags. Those
+	// of the main thread are the same after a signal as after an exit that another thread has called.
+	_, err := os.Readlink(pathOf(thread, "ns/user"))
+	return errors.Is(err, unix.EACCES) && statOf(Process(thread)).value(flags)&signalled != 0
 }
 
 var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"unsafe"
@@ -33,13 +32,11 @@ type buffer struct{ address, size uint64 }
 // an asynchronous read. It may wait for the process's mmap or execve, and for a page of its memory.
 func (c SystemCall) Destinations(thread uint32, piece Piece) (found []Destination) {
 	buffers, total := c.buffersToFill(thread), uint64(0)
-	from, to := ^uint64(0), uint64(0)
 	for _, b := range buffers {
-		if b.size > 0 {
-			from, to, total = min(from, b.address), max(to, b.address+b.size), total+b.size
-		}
+		total += b.size
 	}
-	mappings := sharedMappings(thread, from, to)
+	from, to := extentOf(buffers)
+	mappings := mappingsBetween(thread, from, to, writable|shared)
 	if len(mappings) == 0 {
 		return nil
 	}
@@ -55,6 +52,17 @@ func (c SystemCall) Destinations(thread uint32, piece Piece) (found []Destinatio
 		start += b.size
 	}
 	return found
+}
+
+// extentOf returns the addresses between which some buffers lie.
+func extentOf(buffers []buffer) (from, to uint64) {
+	from = math.MaxUint64
+	for _, b := range buffers {
+		if b.size > 0 {
+			from, to = min(from, b.address), max(to, b.address+b.size)
+		}
+	}
+	return from, to
 }
 
 // destinationsOf takes the memory that gets a piece's bytes from some index on.
@@ -101,11 +109,14 @@ type mapQuery struct {
 	_                     [3]uint64
 }
 
-// sharedMappings returns the writable ones among those that cover some addresses.
-func sharedMappings(thread uint32, from, to uint64) (found []mapQuery) {
+// These are among a mapQuery's flags.
+const writable, shared = 0x2, 0x8
+
+// mappingsBetween returns those that cover some addresses, and have all of the given flags.
+func mappingsBetween(thread uint32, from, to, flags uint64) (found []mapQuery) {
 	const size = unsafe.Sizeof(mapQuery{})
 	const ioctl = 3<<30 | size<<16 | 'f'<<8 | 17
-	const writable, shared, orNext = 0x2, 0x8, 0x10
+	const orNext = 0x10
 	if from >= to {
 		return nil
 	}
@@ -117,25 +128,22 @@ func sharedMappings(thread uint32, from, to uint64) (found []mapQuery) {
 	for from < to {
 		m := mapQuery{size: uint64(size), address: from, wanted: orNext}
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), ioctl, uintptr(unsafe.Pointer(&m))); errno == unix.ENOTTY {
-			return parseSharedMappings(read(thread, "maps"), from, to) // That is far slower, and all there is before Linux 6.11.
+			return parseMappings(read(thread, "maps"), from, to, flags) // That is far slower, and all there is before Linux 6.11.
 		} else if errno != 0 || m.start >= to {
 			break
 		}
-		if from = m.end; m.flags&(writable|shared) == writable|shared {
+		if from = m.end; m.flags&flags == flags {
 			found = append(found, m)
 		}
 	}
 	return found
 }
 
-func parseSharedMappings(text string, from, to uint64) []mapQuery {
-	return parseMappings(text, from, to, func(rights string) bool { return rights[1] == 'w' && rights[3] == 's' })
-}
-
 // parseMappings reads the format of proc_pid_maps(5).
-func parseMappings(text string, from, to uint64, isWanted func(rights string) bool) (found []mapQuery) {
+func parseMappings(text string, from, to, flags uint64) (found []mapQuery) {
 	for line := range strings.Lines(text) {
-		if _, rest, _ := strings.Cut(line, " "); len(rest) < 4 || !isWanted(rest[:4]) {
+		_, rest, _ := strings.Cut(line, " ")
+		if len(rest) < 4 || flags&writable != 0 && rest[1] != 'w' || flags&shared != 0 && rest[3] != 's' {
 			continue
 		}
 		var m mapQuery
@@ -150,21 +158,12 @@ func parseMappings(text string, from, to uint64, isWanted func(rights string) bo
 
 // MapsForWriting reports whether a thread has a shared, writable mapping of a file. It may wait as Destinations does.
 func MapsForWriting(thread uint32, device, inode uint64) (maps, known bool) {
-	if !IsVisible(thread) {
-		return false, false
-	}
 	text, err := os.ReadFile(pathOf(thread, "maps"))
 	return hasWritableMapping(string(text), device, inode), !errors.Is(err, os.ErrPermission)
 }
 
-// MapsForWriting reports whether any process that may be looked at has one.
-func (h Host) MapsForWriting(device, inode uint64) bool {
-	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // It fails only for a malformed pattern.
-	return slices.ContainsFunc(processes, func(dir string) bool { return hasWritableMapping(Thread(livingIn(dir)).read("maps"), device, inode) })
-}
-
 func hasWritableMapping(maps string, device, inode uint64) bool {
-	return slices.ContainsFunc(parseSharedMappings(maps, 0, math.MaxUint64), func(m mapQuery) bool {
+	return slices.ContainsFunc(parseMappings(maps, 0, math.MaxUint64, writable|shared), func(m mapQuery) bool {
 		return m.inode == inode && unix.Mkdev(m.major, m.minor) == device
 	})
 }

@@ -20,16 +20,16 @@ func TestTheTextOfMapsAndItsQueryFindOnlyWritableSharedMappings(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	writable, err := unix.Mmap(int(file.Fd()), int64(page), 2*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := unix.Mmap(int(file.Fd()), int64(page), 2*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	_, readOnlyErr := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
 	_, privateErr := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
 	if err = errors.Join(err, readOnlyErr, privateErr); err != nil {
 		t.Fatal(err)
 	}
-	start := uint64(uintptr(unsafe.Pointer(&writable[0])))
+	start := uint64(uintptr(unsafe.Pointer(&memory[0])))
 	for way, mappings := range map[string][]mapQuery{
-		"text":  parseSharedMappings(read(self, "maps"), 0, math.MaxInt64),
-		"query": sharedMappings(self, 0, math.MaxInt64),
+		"text":  parseMappings(read(self, "maps"), 0, math.MaxInt64, writable|shared),
+		"query": mappingsBetween(self, 0, math.MaxInt64, writable|shared),
 	} {
 		var stat unix.Stat_t
 		if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
@@ -46,7 +46,7 @@ func TestTheTextOfMapsAndItsQueryFindOnlyWritableSharedMappings(t *testing.T) {
 func TestALineOfMaps(t *testing.T) {
 	const text = "1000-3000 rw-s 0000a000 103:2f 4097       /mnt/a b\n3000-4000 rw-s 00000000 00:01 5 /beyond\n"
 	want := mapQuery{start: 0x1000, end: 0x3000, offset: 0xa000, major: 0x103, minor: 0x2f, inode: 4097}
-	if got := parseSharedMappings(text, 0x2fff, 0x3000); !slices.Equal(got, []mapQuery{want}) {
+	if got := parseMappings(text, 0x2fff, 0x3000, writable|shared); !slices.Equal(got, []mapQuery{want}) {
 		t.Errorf("it gives %+v", got)
 	}
 }

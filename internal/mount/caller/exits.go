@@ -3,7 +3,6 @@ package caller
 import (
 	"errors"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -56,18 +55,17 @@ func (all *Exits) Forget(e *Exit) {
 
 func (e *Exit) isReaped() bool { return errors.Is(unix.PidfdSendSignal(e.fd, 0, nil, 0), unix.ESRCH) }
 
-// Signal returns the one that has ended the process, or is doing so, or else 0.
-// Before Linux 6.15 the kernel forgets that once the parent has been told.
-func (e *Exit) Signal() syscall.Signal {
-	const exitCode, signalBits = 52, 0x7f
-	if DiesOfSignal(e.Process) {
-		if status := statOf(e.Process).value(exitCode); !e.isReaped() && status != 0 {
-			return syscall.Signal(status & signalBits)
-		}
+// askEnd is replaced by tests.
+var askEnd = unix.IoctlPidfdInfo
+
+// MayBeKilled reports whether a signal has ended the process, or is doing so. Before Linux 6.15 the
+// kernel forgets how it has ended once the parent has been told, and then the answer is yes.
+func (e *Exit) MayBeKilled() bool {
+	const signalBits = 0x7f
+	dies := DiesOfSignal(e.Process)
+	if !e.isReaped() { // So its id has been its own all along.
+		return dies
 	}
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	if unix.IoctlPidfdInfo(e.fd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
-		return 0
-	}
-	return syscall.Signal(info.Exit_code & signalBits)
+	return askEnd(e.fd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 || info.Exit_code&signalBits != 0
 }

@@ -19,7 +19,7 @@ const mappersLimit = 2 * time.Second
 // Family is the processes that had a file open or mapped at some moment, and their descendants. An orphan has no ancestor to show
 // that. It is known by a descriptor of the file, or by being left in a member's session. A Family is not safe for concurrent use.
 type Family struct {
-	procfs, self  string
+	self          string // This process's id.
 	device, inode uint64
 
 	// These go by the processes' ids. An open directory of procfs never comes to mean a later process, and the collector closes it.
@@ -30,11 +30,10 @@ type Family struct {
 }
 
 // FamilyOf sends no file system a request, and neither do a Family's methods.
-func FamilyOf(procfs Host, device, inode uint64) *Family {
-	f := &Family{procfs: string(procfs), device: device, inode: inode}
+func FamilyOf(device, inode uint64) *Family {
+	f := &Family{self: strconv.Itoa(os.Getpid()), device: device, inode: inode}
 	f.members, f.strangers, f.elders = map[uint32]*os.Root{}, map[uint32]*os.Root{}, map[uint32]*os.Root{}
-	f.self, _ = os.Readlink(f.procfs + "/self")
-	dirs, _ := filepath.Glob(f.procfs + "/[0-9]*") // Without any, the family is empty.
+	dirs, _ := filepath.Glob("/proc/[0-9]*") // Without any, the family is empty.
 	for _, dir := range dirs {
 		if !f.isOpenIn(Thread(dir)) && !f.mayBeMappedIn(dir) {
 			continue
@@ -74,10 +73,22 @@ func livingIn(process string) string {
 	return process
 }
 
+// MayHave is like Has, but also counts the threads about which a mount without the right to trace cannot tell.
+// It may not see the descriptors of a program that forbids dumps. If it has found no member, such a one may be anybody's ancestor.
+func (f *Family) MayHave(thread Thread) bool {
+	if f.Has(thread) {
+		return true
+	} else if MayTraceAll() || !f.isAnother(f.lineOf(thread)) {
+		return false
+	}
+	_, err := os.Readlink(string(thread) + "/cwd") // That takes the same right.
+	return len(f.sessions) == 0 || errors.Is(err, os.ErrPermission)
+}
+
 // Has reports whether a thread's process is in the family.
 func (f *Family) Has(thread Thread) bool {
 	line := f.lineOf(thread)
-	if len(line) == 0 || strconv.Itoa(int(line[0].id)) == f.self {
+	if !f.isAnother(line) {
 		return false
 	}
 	var parent process
@@ -89,6 +100,11 @@ func (f *Family) Has(thread Thread) bool {
 		parent = p
 	}
 	return false
+}
+
+// isAnother reports whether a line is that of a living process other than this one.
+func (f *Family) isAnother(line []process) bool {
+	return len(line) > 0 && strconv.Itoa(int(line[0].id)) != f.self
 }
 
 // isMember looks at a process's descriptors only once, which precedes any open of its own. So what it finds
@@ -135,7 +151,7 @@ func (f *Family) lineOf(thread Thread) (line []process) {
 	}
 }
 
-func (f *Family) dirOf(id uint32) Thread { return Thread(f.procfs + "/" + strconv.Itoa(int(id))) }
+func (f *Family) dirOf(id uint32) Thread { return Thread("/proc/" + strconv.Itoa(int(id))) }
 
 func (f *Family) isOpenIn(dir Thread) bool {
 	links, _ := filepath.Glob(livingIn(string(dir)) + "/fd/*") // The process may have gone.

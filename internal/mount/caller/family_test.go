@@ -9,14 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A mount in a container asks about every thread that could have sent an open, and that may be hundreds.
 func TestAStrangerIsNotForgottenDuringItsOpen(t *testing.T) {
 	procfs, file := t.TempDir(), t.TempDir()
 	var stat unix.Stat_t
 	if err := unix.Stat(file, &stat); err != nil {
 		t.Fatal(err)
 	}
-	family := FamilyOf(Host(procfs), stat.Dev, stat.Ino)
+	family := FamilyOf(stat.Dev, stat.Ino)
 	meet := func(id int, function string) Thread {
 		dir := fmt.Sprint(procfs, "/", id)
 		thread := fmt.Sprint(dir, "/task/", id)

@@ -16,3 +16,18 @@ func TestNoCallOfA32BitProgramIsTakenForALook(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRunOfAProgramIsMissed(t *testing.T) {
+	const narrowExecve = 11
+	for call, want := range map[SystemCall]bool{
+		Unknown: true,
+		{Number: narrowExecve, MayBeNarrow: true}:                          true,
+		{Number: unix.SYS_FACCESSAT2, Count: unix.X_OK, MayBeNarrow: true}: true,
+		{Number: unix.SYS_FACCESSAT2, Count: unix.R_OK}:                    false,
+		{Number: unix.SYS_STATX, MayBeNarrow: true}:                        false,
+	} {
+		if call.MayAskToRun() != want {
+			t.Errorf("MayAskToRun of %+v is %v", call, !want)
+		}
+	}
+}

@@ -10,21 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// OpenWritten returns an O_PATH descriptor of a file that a thread has open for writing. It sends no request either.
+// OpenWritten returns an O_PATH descriptor of a file that a thread has open for writing. It sends no request.
 func OpenWritten(thread uint32, device, inode uint64) (fd int, _ error) {
-	if !IsVisible(thread) {
-		return -1, unix.ESRCH
-	}
-	return openWritten(pathOf(thread, "fd/*"), device, inode)
-}
-
-// OpenWritten is the same for a hidden thread. It looks through the descriptors of every process of the machine.
-func (h Host) OpenWritten(device, inode uint64) (fd int, _ error) {
-	return openWritten(string(h)+"/[0-9]*/fd/*", device, inode)
-}
-
-func openWritten(pattern string, device, inode uint64) (fd int, _ error) {
-	links, _ := filepath.Glob(pattern) // It fails only for a malformed pattern.
+	links, _ := filepath.Glob(pathOf(thread, "fd/*")) // It fails only for a malformed pattern.
 	for _, link := range links {
 		if info, err := os.Lstat(link); err != nil || info.Mode()&unix.S_IWUSR == 0 || !leadsTo(link, device, inode) {
 			continue
@@ -45,24 +33,6 @@ func leadsTo(link string, device, inode uint64) bool {
 	return err == nil && file.Ino == inode && unix.Mkdev(file.Dev_major, file.Dev_minor) == device
 }
 
-// MayHaveWriter reports false if no process has a descriptor of a file that was opened for writing, nor a mapping of one.
-// It reads the descriptors and the mappings of every process of the machine.
-func (h Host) MayHaveWriter(device, inode uint64) bool {
-	if fd, err := h.OpenWritten(device, inode); err == nil {
-		_ = unix.Close(fd) // It is only a path.
-		return true
-	}
-	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // It fails only for a malformed pattern.
-	for _, process := range processes {
-		for _, mapping := range mappingsOf(process, device, inode) {
-			if link, err := os.Lstat(mapping); err != nil || link.Mode()&unix.S_IWUSR != 0 {
-				return true
-			}
-		}
-	}
-	return !h.ShowsAll()
-}
-
 // mappingsOf returns the links in procfs of a process's mappings of a file. It waits while the process has its memory locked.
 func mappingsOf(process string, device, inode uint64) (links []string) {
 	file := fmt.Sprintf(" %02x:%02x %d ", unix.Major(device), unix.Minor(device), inode)
@@ -75,4 +45,29 @@ func mappingsOf(process string, device, inode uint64) (links []string) {
 		}
 	}
 	return links
+}
+
+// OnlyPlainWritesAwaitAPage reports whether a thread that may be traced is writing to a file and waits for a page, and no such
+// thread is appending. The thread then has the inode's lock, unlike one that is asleep in the same call and waits for that lock.
+func OnlyPlainWritesAwaitAPage(device, inode uint64) (found bool) {
+	threads, _ := filepath.Glob("/proc/[0-9]*/task/*") // It fails only for a malformed pattern.
+	for _, dir := range threads {
+		if !Thread(dir).awaitsPage() {
+			continue
+		}
+		call := ParseSystemCall(Thread(dir).read("syscall"))
+		if w, isWrite := call.asWrite(Thread(dir).read); isWrite && w.Inode == inode && leadsTo(fmt.Sprint(dir, "/fd/", call.Descriptor), device, inode) {
+			if w.Appends {
+				return false
+			}
+			found = true
+		}
+	}
+	return found
+}
+
+// OwnWritevAwaitsAPage reports whether a thread of this process is in that call, and waits for a page.
+func OwnWritevAwaitsAPage(thread int) bool {
+	t := Thread(fmt.Sprint("/proc/self/task/", thread))
+	return ParseSystemCall(t.read("syscall")).Number == unix.SYS_WRITEV && t.awaitsPage()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	errHidden       = errors.New("the mount cannot see this command: run it in the mount's pid namespace")
+	errEnded        = errors.New("the command has ended")
 	errUnprivileged = errors.New("only root or the mount's own user may do that, and not from inside another container")
 )
 
@@ -39,22 +39,15 @@ func OpenProgram(thread, process, uid uint32) (*os.File, error) {
 	return os.OpenFile(path+"exe", unix.O_PATH, 0)
 }
 
-// procDir opens a process's directory, even if procfs numbers processes by an outer pid namespace.
+// procDir opens a process's directory in procfs.
 func procDir(thread, process uint32) (*os.File, error) {
-	handle, err := unix.PidfdOpen(int(process), 0)
+	dir, err := os.OpenFile(fmt.Sprint("/proc/", process), unix.O_PATH, 0)
 	if err != nil {
-		return nil, errHidden
-	}
-	defer unix.Close(handle)
-	info, _ := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", handle))
-	number, _ := field(string(info), "Pid:", 10)
-	dir, err := os.OpenFile(fmt.Sprint("/proc/", number), unix.O_PATH, 0)
-	if err != nil {
-		return nil, errHidden
+		return nil, errEnded
 	}
 	// The thread cannot end while it waits. So if it is in that process, the process has had its id all along.
-	if err := unix.Tgkill(int(process), int(thread), 0); err != nil && !errors.Is(err, unix.EPERM) {
-		return nil, errors.Join(errHidden, dir.Close())
+	if !InProcess(thread, process) {
+		return nil, errors.Join(errEnded, dir.Close())
 	}
 	return dir, nil
 }

@@ -1,7 +1,6 @@
 package caller
 
 import (
-	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -9,30 +8,34 @@ import (
 
 // Sources is what a look at a thread's write has found.
 type Sources struct {
-	Inodes   []uint64 // Of the files in whose mappings its buffers lie.
-	IsHidden bool     // The thread is asleep, but procfs shows no such write or not its buffers.
-	Runs     bool
+	Inodes []uint64 // Of the files in whose mappings its buffers lie.
+	Bytes  uint64   // In all of its buffers. It is 0 if procfs shows no such write.
 }
 
-// SourcesOf looks at a write to a file, for the mappings of one file system. It may wait as Destinations does.
-func SourcesOf(thread uint32, device, target uint64) (found Sources) {
-	text := read(thread, "syscall")
-	call := ParseSystemCall(text)
-	w, isWrite := call.asWrite(func(name string) string { return read(thread, name) })
-	if !isWrite || w.Inode != target {
-		return Sources{IsHidden: text != running, Runs: text == running}
+// Sources looks at a thread's write to a file, for the mappings of one file system. It may wait as Destinations does.
+func (c SystemCall) Sources(thread uint32, device, target uint64) (found Sources) {
+	_, buffers := c.writeTo(thread, target)
+	for _, b := range buffers {
+		found.Bytes += b.size
 	}
-	buffers := []buffer{{call.Address, call.Count}}
-	if call.Number != unix.SYS_WRITE && call.Number != unix.SYS_PWRITE64 {
-		buffers = call.listedBuffers(thread)
-	}
-	mappings := parseMappings(read(thread, "maps"), 0, math.MaxUint64, func(string) bool { return true })
-	for _, m := range mappings {
+	from, to := extentOf(buffers)
+	for _, m := range mappingsBetween(thread, from, to, 0) {
 		overlaps := func(b buffer) bool { return b.address < m.end && m.start < b.address+b.size }
 		if unix.Mkdev(m.major, m.minor) == device && slices.ContainsFunc(buffers, overlaps) {
 			found.Inodes = append(found.Inodes, m.inode)
 		}
 	}
-	found.IsHidden = len(buffers) == 0 || len(mappings) == 0
 	return found
+}
+
+// writeTo returns no buffers unless the call writes to a file.
+func (c SystemCall) writeTo(thread uint32, target uint64) (Write, []buffer) {
+	w, isWrite := c.asWrite(func(name string) string { return read(thread, name) })
+	switch {
+	case !isWrite || w.Inode != target:
+		return w, nil
+	case c.Number == unix.SYS_WRITE || c.Number == unix.SYS_PWRITE64:
+		return w, []buffer{{c.Address, c.Count}}
+	}
+	return w, c.listedBuffers(thread)
 }

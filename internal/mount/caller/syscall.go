@@ -67,26 +67,18 @@ func (c SystemCall) Splices() bool {
 	return c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE
 }
 
-// otherClosers has the numbers of dup2 on amd64, and of a 32-bit program's close, execve, dup2, dup3 and execveat.
-var otherClosers = map[string][]int{"amd64": {33, 6, 11, 63, 330, 358}, "arm64": {6, 11, 63, 358, 387}}
-
-// mayCloseFiles reports whether a call other than close(2) may close descriptors.
-func (c SystemCall) mayCloseFiles() bool {
-	switch c.Number {
-	case Unknown.Number, unix.SYS_DUP3, unix.SYS_CLOSE_RANGE, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_UNSHARE, unix.SYS_IO_URING_ENTER:
-		return true
-	}
-	others, known := otherClosers[runtime.GOARCH]
-	return !known || slices.Contains(others, c.Number)
-}
-
 // ReadsXattr reports whether the call is getxattr or one of its variants.
 func (c SystemCall) ReadsXattr() bool {
 	return c.Number == unix.SYS_GETXATTR || c.Number == unix.SYS_LGETXATTR || c.Number == unix.SYS_FGETXATTR || c.Number == unix.SYS_GETXATTRAT
 }
 
-// ChecksEveryStep reports whether the call asks for the attributes of all that it looks up, symbolic links aside.
-func (c SystemCall) ChecksEveryStep() bool {
+// IsOneOperation reports whether the call is seen, and cannot do work that was asked for after it began.
+func (c SystemCall) IsOneOperation() bool {
+	return c != Unknown && c.Number != unix.SYS_IO_URING_ENTER // A 32-bit program has the same number for that.
+}
+
+// checksEveryStep reports whether the call asks for the attributes of all that it looks up, symbolic links aside.
+func (c SystemCall) checksEveryStep() bool {
 	switch flags := c.Count; c.Number {
 	case unix.SYS_NEWFSTATAT:
 		return c.Offset&unix.AT_STATX_DONT_SYNC == 0
@@ -117,8 +109,10 @@ func (c SystemCall) ShowsNoAttributes() bool {
 		return true
 	case oldRename, oldRmdir, oldUnlink:
 		return runtime.GOARCH == "amd64"
+	case unix.SYS_OPENAT2, unix.SYS_OPEN_TREE, unix.SYS_READLINKAT, unix.SYS_EXECVE:
+		return !c.MayBeNarrow
 	}
-	return c.ChecksEveryStep()
+	return c.checksEveryStep() || !c.MayBeNarrow && (c.ChangesByPath() || c.ReadsXattr())
 }
 
 // openFlags reports false if the call is no open, or has its flags in memory.
@@ -128,6 +122,24 @@ func (c SystemCall) openFlags() (flags uint64, isOpen bool) {
 		return c.Address, true
 	}
 	return c.Count, c.Number == unix.SYS_OPENAT
+}
+
+// MayCreateFile reports whether the call is known to be an open with O_CREAT.
+func (c SystemCall) MayCreateFile() bool {
+	flags, isOpen := c.openFlags()
+	return !c.MayBeNarrow && isOpen && flags&unix.O_CREAT != 0
+}
+
+// ChangesLastName reports whether the call is known to look up the last names of its paths only once it has
+// walked all of them, and then to change those names.
+func (c SystemCall) ChangesLastName() bool {
+	switch c.Number {
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT:
+		return !c.MayBeNarrow
+	case oldRename, oldUnlink, oldMkdir, oldMknod, oldSymlink:
+		return !c.MayBeNarrow && runtime.GOARCH == "amd64"
+	}
+	return false
 }
 
 // OpensPath reports whether the call is an open with O_PATH.
@@ -165,7 +177,7 @@ func (c SystemCall) UsesWhatItFinds() bool {
 	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_EXECVE:
 		return true
 	}
-	return c.IsStat() || c.Opens() || c.ChecksEveryStep()
+	return c.IsStat() || c.Opens() || c.checksEveryStep()
 }
 
 // MayRename is false only of the calls that are known to be no rename. A 32-bit program has other numbers.
@@ -196,26 +208,6 @@ func (c SystemCall) ChangesByPath() bool {
 	return isOpen && flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
 }
 
-// changedPaths returns the addresses of the paths of a call that ChangesByPath.
-func (c SystemCall) changedPaths() []uint64 {
-	first, second, third, fourth := c.Descriptor, c.Address, c.Count, c.Offset
-	switch c.Number {
-	case unix.SYS_LINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		return []uint64{second, fourth}
-	case unix.SYS_SYMLINKAT:
-		return []uint64{third}
-	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_OPENAT:
-		return []uint64{second}
-	}
-	switch c.Number {
-	case oldLink, oldRename:
-		return []uint64{first, second}
-	case oldSymlink:
-		return []uint64{second}
-	}
-	return []uint64{first}
-}
-
 // OnlyLooks reports whether the call is known to change nothing by a path, and to keep nothing that a later change could start from.
 // So no open counts: a descriptor for reading will do for unlinkat, fchmod, flock or an ioctl. Nor does readlink, whose answer is a path.
 func (c SystemCall) OnlyLooks() bool {
@@ -226,6 +218,14 @@ func (c SystemCall) OnlyLooks() bool {
 	}
 	isOld := c.Number == oldAccess && runtime.GOARCH == "amd64"
 	return !c.MayBeNarrow && (isOld || c.IsStat() || c.ReadsXattr())
+}
+
+// KeepsNoDirectoryUnseen reports whether the call is known to move no directory, and to keep none but by opening it, of which the mount hears.
+func (c SystemCall) KeepsNoDirectoryUnseen() bool {
+	const oldReadlink = 89
+	flags, isOpen := c.openFlags()
+	readsLink := c.Number == unix.SYS_READLINKAT || c.Number == oldReadlink && runtime.GOARCH == "amd64"
+	return c.OnlyLooks() || !c.MayBeNarrow && (readsLink || isOpen && flags&unix.O_PATH == 0)
 }
 
 // UsesContents reports whether the call is known to work on the contents of a file that is already open.

@@ -32,7 +32,7 @@ var showsCallsDuringExec = sync.OnceValue(func() bool {
 // The thread must be the same each time.
 func (w *Watch) SystemCall(thread uint32) SystemCall {
 	if !w.isOpen {
-		if !IsVisible(thread) || !showsCallsDuringExec() {
+		if !showsCallsDuringExec() {
 			return Unknown
 		}
 		fd, err := unix.Open(pathOf(thread, "syscall"), unix.O_RDONLY|unix.O_CLOEXEC, 0)

@@ -71,6 +71,7 @@ func (op operation) changes() bool {
 		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListPast, opProbe, opGivenUp, opQuotas, opQuotasBelow,
 		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether, opStopReceiving,
+		opFiles, opPinInput, opHasLosses, opTasksBelow,
 	}, op)
 }
 
@@ -109,30 +110,33 @@ type message struct {
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
 	// For sync and mirror.
-	Origin    uint64         `json:",omitzero"`
-	Exact     bool           `json:",omitzero"`
-	Reserves  bool           `json:",omitzero"`
-	Abandoned bool           `json:",omitzero"`
-	Holder    uint32         `json:",omitzero"`
-	History   client.History `json:",omitzero"`
-	Cluster   uint64         `json:",omitzero"`
+	Origin    uint64 `json:",omitzero"`
+	Exact     bool   `json:",omitzero"`
+	Reserves  bool   `json:",omitzero"`
+	Abandoned bool   `json:",omitzero"`
+	Holder    uint32 `json:",omitzero"`
+	History   counts `json:",omitzero"`
+	Cluster   uint64 `json:",omitzero"`
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
 	Path     []byte          // The schedule's, as is the pattern.
 	Pattern  []byte
-	Entries  []byte       // For the directory, and then each entry: | frames.Stat | length of the name | name |
+	Entries  []byte       // For the directory, and then each entry: | listedStat | length of the name | name |
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
 
-	// Removals has a client.Removals and a client.Amendments for each of the Entries, if the request was WithRemovals.
+	// Removals has a listedCounts for each of the Entries, if the request was WithRemovals.
 	WithRemovals bool   `json:",omitzero"`
 	Removals     []byte `json:",omitzero"`
+	Left         []byte `json:",omitzero"` // Has a 1 for each of the Entries that is abandoned. Mounts of level 3 do not tell.
+	Saves        []byte `json:",omitzero"` // Has the History.Saves of each, beside Removals. Those of level 3 send real counts instead.
 
 	Subdirs int       `json:",omitzero"` // How many of their sizes to give.
 	Sizes   []dirSize `json:",omitzero"` // The directory's own comes first.
 
+	Take      takeFields `json:",omitzero"`
 	Task      taskFields `json:",omitzero"`
 	Remounted *Remounted `json:",omitzero"`
 }
@@ -160,10 +164,12 @@ type Directory interface {
 	Remount(token uint64, process uint32) Remounted
 	Drafter
 	Recipient
+	Remover
 	Reviewer
 	Keeper
 	Sizer
 	TaskHost
+	TakeHost
 }
 
 // Serve answers one message.
@@ -182,11 +188,11 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opCreate:
 		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
 	case opDraft:
-		out.Snapshot.Snapshot, err = dir.Draft(name, in.Flush)
+		out.Snapshot.Snapshot, err = dir.Draft(in.Flush)
 	case opNameDraft:
 		out.Snapshot.Snapshot, err = dir.NameDraft(name)
 	case opReceive:
-		out.Snapshot.Snapshot, out.Task.Source, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
+		out.Snapshot.Snapshot, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
 	case opStopReceiving:
 		dir.StopReceiving()
 	case opFind:
@@ -218,10 +224,12 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		if page, err = dir.List(name, maxEntries); err == nil {
 			err = out.setEntries(page, in.WithRemovals)
 		}
+	case opRemoveFiles:
+		err = serveRemoval(in, &out, dir)
 	case opSetAbandoned:
 		err = dir.SetAbandoned(name, in.Abandoned)
 	case opSetHistory:
-		err = dir.SetHistory(name, in.History)
+		err = dir.SetHistory(name, in.History.history(time.Now().UnixNano()))
 	case opWarm:
 		err = serveWarm(in, &out, dir)
 	case opGivenUp:
@@ -239,8 +247,10 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveSizes(in, &out, dir)
 	case opDiff, opRollback, opOffer, opClone:
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
-	case opUnwatch, opBeginTask, opPin, opNewView, opAddToView, opEndTask:
+	case opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask:
 		err = serveTask(in, &out, dir)
+	case opFiles, opAccept, opSetProvenance, opPinInput, opChangeTake, opHasLosses, opTasksBelow:
+		err = serveTake(in, &out, dir)
 	case opProgress, opFetch:
 		err = d.read(folderKey{dir.UID(), in.Token}, in, &out)
 	default:

@@ -41,13 +41,17 @@ func (visitor) Sizes(_ string, limit int) (client.SizesPage, error) {
 func (visitor) OnlyInSnapshots() (uint64, error)           { return 0, nil }
 func (visitor) ExclusiveTogether([]uint64) (uint64, error) { return 0, nil }
 
-func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, string, error) {
-	return largest(1), "", nil
+func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, error) {
+	return largest(1), nil
 }
 func (visitor) StopReceiving() {}
 
-func (visitor) Draft(string, time.Duration) (client.Snapshot, error) { return largest(1), nil }
-func (visitor) NameDraft(string) (client.Snapshot, error)            { return largest(1), nil }
+func (visitor) RemoveFiles(_ string, files []Listed, _ int) ([]bool, error) {
+	return make([]bool, len(files)), nil
+}
+
+func (visitor) Draft(time.Duration) (client.Snapshot, error) { return largest(1), nil }
+func (visitor) NameDraft(string) (client.Snapshot, error)    { return largest(1), nil }
 
 func (visitor) Counters() client.Counters { return client.Counters{} }
 func (visitor) Cluster() uint64           { return 1 }
@@ -59,7 +63,7 @@ func FuzzEveryMessageGetsAReplyOrARefusal(f *testing.F) {
 	for _, request := range []string{
 		`{"Operation":"list"}`, `{"Operation":"create","Name":"eA=="}`, `{"Operation":"counters"}`,
 		`{"Operation":"entries"}`, `{"Operation":"hold"}`, `{"Operation":"next-schedule"}`, `{"Operation":"quotas"}`,
-		`{"Operation":"sizes","Subdirs":1000}`,
+		`{"Operation":"sizes","Subdirs":1000}`, `{"Operation":"remove-files","Chunk":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAng="}`,
 		`{"Operation":"create","Flush":-1}`, `{"Operation":"format"}`, `{"Name":7}`, `null`, "\x00", "",
 	} {
 		f.Add([]byte(request))

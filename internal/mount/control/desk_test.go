@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // visitor is a user, in a directory whose diff, names and snapshots each fill several messages.
@@ -157,7 +158,10 @@ func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
 }
 
 func (visitor) Unwatch()                                                {}
-func (visitor) BeginTask([]uint64) (uint64, string, error)              { return 0, "", syscall.ENOSYS }
+func (visitor) BeginLaunch()                                            {}
+func (visitor) EndLaunch()                                              {}
+func (visitor) AnnounceTask(uint64) error                               { return syscall.ENOSYS }
+func (visitor) BeginTask([]uint64, TaskOptions) (uint64, string, error) { return 0, "", syscall.ENOSYS }
 func (visitor) Pin(uint64, uint64, []uint64) (string, error)            { return "", syscall.ENOSYS }
 func (visitor) NewView(uint64, string, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error               { return syscall.ENOSYS }
@@ -166,3 +170,13 @@ func (visitor) EndTask(uint64) (Verdict, error)                         { return
 func (visitor) Past(uint64, uint64, uint64, int) ([]client.Snapshot, bool, error) {
 	return nil, false, nil
 }
+
+func (visitor) Accept([]Seen) error                                  { return syscall.ENOSYS }
+func (visitor) SetProvenance([]Seen) error                           { return syscall.ENOSYS }
+func (visitor) PinInput() (uint64, error)                            { return 0, syscall.ENOSYS }
+func (visitor) ChangeTake(client.TakeDeed, client.Take) error        { return syscall.ENOSYS }
+func (visitor) TasksBelow(string) ([]client.RunningTask, int, error) { return nil, 0, syscall.ENOSYS }
+func (visitor) UseInput(uint64, uint64) (string, error)              { return "", syscall.ENOSYS }
+func (visitor) NoteTask(uint64) error                                { return syscall.ENOSYS }
+func (visitor) MapGroups(uint64, int) error                          { return syscall.ENOSYS }
+func (visitor) HasLosses(realm.Shard) (bool, error)                  { return false, syscall.ENOSYS }

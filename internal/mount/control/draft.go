@@ -16,12 +16,11 @@ const (
 
 // Drafter is the mount's side of a Draft. An open directory has at most one.
 type Drafter interface {
-	Draft(name string, flush time.Duration) (client.Snapshot, error)
+	Draft(flush time.Duration) (client.Snapshot, error)
 	NameDraft(name string) (client.Snapshot, error)
 }
 
-// Draft is a snapshot that gets its name only if it is kept, and otherwise goes with this process. A cluster
-// below format level 3 takes a plain snapshot instead, as Snapshot.Draft shows.
+// Draft is a snapshot that gets its name only if it is kept, and otherwise goes with this process.
 type Draft struct {
 	Snapshot client.Snapshot
 	dir      *os.File
@@ -44,9 +43,6 @@ func OpenDraft(dir, name string, flush time.Duration) (*Draft, error) {
 
 // Keep gives the Snapshot its name. The error is ESTALE if the draft has gone, as it does with a fence or a remount.
 func (d *Draft) Keep() error {
-	if !d.Snapshot.Draft {
-		return nil
-	}
 	return d.ask(message{Operation: opNameDraft})
 }
 

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,49 +16,14 @@ import (
 // maxRule is how much of an attribute is sent. It is enough to show that one is too long.
 const maxRule = frames.MaxAttribute + 1
 
-func (m *message) setEntries(listed client.Page, withRemovals bool) (err error) {
-	page := frames.PageOf(listed)
-	m.More = page.More
-	for _, entry := range append([]frames.Entry{page.Dir}, page.Entries...) {
-		if len(m.Entries)+len(m.Removals) > chunkSize || err != nil {
-			m.More = true
-			break
-		}
-		m.Entries, err = binary.Append(m.Entries, binary.LittleEndian, entry.Stat)
-		m.Entries = append(append(m.Entries, byte(len(entry.Name))), entry.Name...)
-		if withRemovals {
-			m.Removals, _ = binary.Append(m.Removals, binary.LittleEndian, entry.Removals) // Its size is fixed.
-			m.Removals, _ = binary.Append(m.Removals, binary.LittleEndian, entry.Amendments)
-		}
-	}
-	return err
-}
-
-func (m *message) entries(withRemovals bool) (frames.Page, error) {
-	var all []frames.Entry
-	for rest := m.Entries; len(rest) > 0 || len(all) == 0; {
-		var entry frames.Entry
-		n, err := binary.Decode(rest, binary.LittleEndian, &entry.Stat)
-		if rest = rest[n:]; err != nil || len(rest) == 0 || len(rest) <= int(rest[0]) {
-			return frames.Page{}, syscall.EPROTO
-		}
-		entry.Name, rest = string(rest[1:][:rest[0]]), rest[1:][rest[0]:]
-		if withRemovals {
-			for _, field := range []any{&entry.Removals, &entry.Amendments} {
-				if n, err = binary.Decode(m.Removals, binary.LittleEndian, field); err != nil {
-					return frames.Page{}, syscall.EPROTO
-				}
-				m.Removals = m.Removals[n:]
-			}
-		}
-		all = append(all, entry)
-	}
-	return frames.Page{Dir: all[0], Entries: all[1:], More: m.More}, nil
-}
-
 // FrameRule returns the frames.RangeAttribute or frames.IgnoreAttribute that a live directory has or inherits, or "".
 func FrameRule(dir, attribute string) (string, error) {
-	out, err := call(dir, message{Operation: opFrameRule, Name: []byte(attribute)})
+	return FrameRuleIn(dir, client.Snapshot{}, attribute)
+}
+
+// FrameRuleIn is FrameRule for the check of one of the directory's snapshots.
+func FrameRuleIn(dir string, snapshot client.Snapshot, attribute string) (string, error) {
+	out, err := call(dir, message{Operation: opFrameRule, Name: []byte(attribute), From: snapshot.Sequence})
 	return string(out.Chunk), err
 }
 
@@ -79,7 +43,7 @@ func (s Subject) Survey(snapshot client.Snapshot, options frames.Options) (*fram
 	if err := checkIdentity(live, s.Ino); err != nil {
 		return nil, err
 	}
-	tree := mountedTree{live: int(live.Fd()), dir: ".", withRemovals: !options.NamesOnly}
+	tree := mountedTree{live: int(live.Fd()), dir: "."}
 	if snapshot.Sequence == 0 {
 		return frames.Survey(tree, options)
 	}
@@ -103,17 +67,15 @@ type mountedTree struct {
 	top        string // and into its snapshot.
 	sequence   uint64
 	forerunner uint64 // See client.Snapshot.
-	// withRemovals is unset for a look that tells no takes apart.
-	withRemovals bool
 }
 
 // List asks the mount since, unlike stat, that tells what is being written.
 func (t mountedTree) List(dir, after string) (frames.Page, error) {
 	var out message
-	if err := exchange(t.live, t.top+dir, message{Operation: opEntries, Name: []byte(after), WithRemovals: t.withRemovals}, &out); err != nil {
+	if err := exchange(t.live, t.top+dir, message{Operation: opEntries, Name: []byte(after), WithRemovals: true}, &out); err != nil {
 		return frames.Page{}, err
 	}
-	return out.entries(t.withRemovals)
+	return out.entries()
 }
 
 func (t mountedTree) Earlier(dir string, ino, parent uint64) (earlier []frames.Snapshot, _ error) {
@@ -143,7 +105,7 @@ func (t mountedTree) isLiveAt(dir string, ino uint64) bool {
 }
 
 func (t mountedTree) in(s client.Snapshot) mountedTree {
-	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.EntryName() + "/", s.Sequence, s.Forerunner, t.withRemovals}
+	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.EntryName() + "/", s.Sequence, s.Forerunner}
 }
 
 func (t mountedTree) KeptRange() (string, error) { return t.rule(opKeptRule, frames.RangeAttribute) }

@@ -81,13 +81,29 @@ const GroupsVariable = "REALMFS_GROUPS"
 // Groups returns the numbers of the groups that this process may be in.
 func Groups() []int {
 	groups, _ := os.Getgroups()
-	for word := range strings.FieldsSeq(os.Getenv(GroupsVariable)) {
-		if group, err := strconv.Atoi(word); err == nil {
-			groups = append(groups, group)
-		}
-	}
+	groups = append(groups, numbersIn(os.Getenv(GroupsVariable))...)
 	slices.Sort(groups)
 	return slices.Compact(groups)
+}
+
+// heldGroups has one number for each further group. In a task, getgroups can give more (package listener).
+func heldGroups() (groups []int) {
+	status, err := os.ReadFile("/proc/self/status")
+	if err != nil {
+		groups, _ = os.Getgroups()
+	}
+	_, line, _ := strings.Cut(string(status), "\nGroups:")
+	line, _, _ = strings.Cut(line, "\n")
+	return append(groups, numbersIn(line)...)
+}
+
+func numbersIn(text string) (numbers []int) {
+	for word := range strings.FieldsSeq(text) {
+		if number, err := strconv.Atoi(word); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
 }
 
 // isTrueRoot is false of root of a user namespace, who may be an ordinary user to a mount.
@@ -123,7 +139,7 @@ func prove(dir *os.File, change bool) (token uint64, readOnly error) {
 		readOnly = Claim{Writable: true, Token: token}.make(snap)
 	}
 	proved := slices.DeleteFunc(groups, func(group int) bool { return Claim{Group: uint32(group), Token: token}.make(snap) != nil })
-	held, _ := os.Getgroups()
+	held := heldGroups()
 	// The mount knows the first group, which a namespace may call 0.
 	isUnknown := func(group int) bool { return !slices.Contains(proved, group) && (group != 0 || os.Getegid() != 0) }
 	if needsGroups && len(proved) < len(held) && slices.ContainsFunc(held, isUnknown) {

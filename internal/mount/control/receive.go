@@ -15,14 +15,13 @@ const (
 
 // Recipient is the mount's side of a Receiver.
 type Recipient interface {
-	Receive(name string, options client.SnapshotOptions) (_ client.Snapshot, entrance string, _ error)
+	Receive(name string, options client.SnapshotOptions) (_ client.Snapshot, _ error)
 	StopReceiving()
 }
 
 // Receiver is an open directory into which this process copies a snapshot.
 type Receiver struct {
-	dir            *os.File
-	path, entrance string
+	dir *os.File
 }
 
 // OpenReceiver reserves nothing yet.
@@ -31,25 +30,19 @@ func OpenReceiver(dir string) (*Receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Receiver{file, dir, dir}, nil
+	return &Receiver{file}, nil
 }
 
 // Snapshot takes one, with the Origin, Reserves and Replaces of the options. If it reserves
-// the directory, this process's changes by way of Entrance pass, until Close.
+// the directory, this process's changes pass, until Close.
 func (r *Receiver) Snapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
 	var out message
 	in := message{Operation: opReceive, Name: []byte(name), Origin: options.Origin, Reserves: options.Reserves, From: options.Replaces}
 	if err := sendProved(r.dir, in, func(in message) error { return send(r.dir, in, &out) }); err != nil {
 		return client.Snapshot{}, err
 	}
-	if out.Task.Source != "" {
-		r.entrance = r.path + "/" + out.Task.Source
-	}
 	return out.Snapshot.unpack(), nil
 }
-
-// Entrance returns the path by which this process can change the reserved directory. It is the usual one if the mount can see the process.
-func (r *Receiver) Entrance() string { return r.entrance }
 
 // Close leaves the directory reserved.
 func (r *Receiver) Close() {

@@ -16,7 +16,7 @@ const (
 
 // Entries returns what the check of frames knows of a directory and of all its names.
 func Entries(dir string) (frames.Page, error) {
-	return mountedTree{live: unix.AT_FDCWD, withRemovals: true}.listAll(dir)
+	return mountedTree{live: unix.AT_FDCWD}.listAll(dir)
 }
 
 func (t mountedTree) listAll(dir string) (all frames.Page, _ error) {
@@ -46,7 +46,7 @@ func Unfinished(dir string) (map[string]bool, error) {
 
 // SetHistory is client.Client.SetHistory, for root and the file's owner. The empty name stands for the directory.
 func SetHistory(dir, name string, history client.History) error {
-	_, err := call(dir, message{Operation: opSetHistory, Name: []byte(name), History: history})
+	_, err := call(dir, message{Operation: opSetHistory, Name: []byte(name), History: countsOf(history)})
 	return err
 }
 

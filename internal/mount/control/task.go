@@ -2,29 +2,45 @@ package control
 
 import (
 	"cmp"
+	"hash/crc32"
 	"os"
 	"path"
+	"slices"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-// These operations serve 'realmfs pin'. Each but the first two names its task by the message's token.
+// These operations serve 'realmfs pin'. Each that follows opBeginTask names its task by the message's token.
 const (
-	opUnwatch   operation = "unwatch"
-	opBeginTask operation = "begin-task"
-	opPin       operation = "pin"
-	opNewView   operation = "new-view"
-	opAddToView operation = "add-to-view"
-	opEndTask   operation = "end-task"
+	opUnwatch     operation = "unwatch"
+	opBeginLaunch operation = "begin-launch"
+	opEndLaunch   operation = "end-launch"
+	opBeginTask   operation = "begin-task"
+	opPin         operation = "pin"
+	opUseInput    operation = "use-input"
+	opAnnounce    operation = "announce-task"
+	opNoteTask    operation = "note-task"
+	opNewView     operation = "new-view"
+	opAddToView   operation = "add-to-view"
+	opMapGroups   operation = "map-groups"
+	opEndTask     operation = "end-task"
 )
 
-var taskOperations = []operation{opUnwatch, opBeginTask, opPin, opNewView, opAddToView, opEndTask}
+var taskOperations = []operation{
+	opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask,
+}
 
 // Backing says what a view shows under the names that have not been added to it. The zero value refuses them.
 type Backing struct {
 	Live bool `json:",omitzero"` // The live directory on which the call is made.
-	// Pinned is a result of Pin. With Live, it is the live view that already shows the directory. The
-	// new one is then not for binding, and only has the directory's path checked at the task's end.
+	// Pinned is a result of Pin. With Live, it is the live view that already shows the directory. No
+	// source is made then, and only the directory's path is checked at the task's end.
 	Pinned string `json:",omitzero"`
 }
+
+// GatePrefix begins the name of each directory in which a mount offers sources.
+const GatePrefix = ".realmfs-tasks-"
 
 // Coverable ends the name of a live view over which the task may bind the real directory, since the mount knows its processes.
 const Coverable = "-coverable"
@@ -39,26 +55,66 @@ type ViewEntry struct {
 
 // Verdict is what a mount knows of a task that has ended.
 type Verdict struct {
-	Refused [][]byte `json:",omitzero"` // Some of the paths that it was refused, because they were neither pinned nor live.
-	Failure string   `json:",omitzero"` // Why it must not count as done, whatever its exit status.
+	Refused  [][]byte `json:",omitzero"` // Some of the paths that it was refused, because they were neither pinned nor live.
+	Withheld []byte   `json:",omitzero"` // The name of one of the old frames that it could not open. See StepSources.
+	Failure  string   `json:",omitzero"` // Why it must not count as done, whatever its exit status.
 }
+
+// TaskOptions are those of BeginTask.
+type TaskOptions struct {
+	Take    client.TakeTask `json:",omitzero"`
+	Sources StepSources     `json:",omitzero"`
+	Label   string          `json:",omitzero"` // What a rollback says of it.
+	// AnnouncesLater leaves it to Task.Announce to tell the cluster of it. Only a mount that has accepted BeginLaunch knows this.
+	AnnouncesLater bool `json:",omitzero"`
+	// These make it strict: it fails if it is refused a path that exists. Together they are the path of its anchor.
+	MountPoint []byte `json:",omitzero"`
+	BelowTop   []byte `json:",omitzero"`
+}
+
+// StepSources is for a task of a take. It fails if it
+// opens a file below one of the Dirs for reading, and its take has not written that.
+type StepSources struct {
+	Dirs []uint64
+	// Files that were accepted by hand, or written by the takes that its own has Fixed, will do unless they have one of its OwnNames.
+	Fixed    []uint64
+	OwnNames []uint32
+	// If the file is a frame of one of these, it is the open that fails, and the task goes on.
+	Outputs []Output `json:",omitzero"`
+}
+
+// Output is a pattern that starts at one of the Dirs.
+type Output struct {
+	Dir     uint64
+	Pattern frames.Output
+}
+
+// NameDigest is how StepSources has a name.
+func NameDigest(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // taskFields is the part of a message that only these operations use.
 type taskFields struct {
-	Live    []uint64  `json:",omitzero"`
-	Source  string    `json:",omitzero"`
-	Backing Backing   `json:",omitzero"`
-	Entry   ViewEntry `json:",omitzero"`
-	Verdict Verdict   `json:",omitzero"`
+	Live    []uint64    `json:",omitzero"`
+	Options TaskOptions `json:",omitzero"`
+	Source  string      `json:",omitzero"`
+	Backing Backing     `json:",omitzero"`
+	Entry   ViewEntry   `json:",omitzero"`
+	Verdict Verdict     `json:",omitzero"`
 }
 
 // TaskHost is the part of a Directory that serves tasks. The methods of Task describe it.
 type TaskHost interface {
 	Unwatch()
-	BeginTask(live []uint64) (token uint64, gate string, err error)
+	BeginLaunch()
+	EndLaunch()
+	BeginTask(live []uint64, options TaskOptions) (token uint64, gate string, err error)
 	Pin(token, sequence uint64, covered []uint64) (source string, err error)
 	NewView(token uint64, at, belowTop string, backing Backing) (source string, err error)
 	AddToView(token uint64, source string, entry ViewEntry) error
+	UseInput(token, sequence uint64) (source string, err error)
+	AnnounceTask(token uint64) error
+	NoteTask(token uint64) error
+	MapGroups(token uint64, pidfd int) error
 	EndTask(token uint64) (Verdict, error)
 }
 
@@ -66,10 +122,22 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 	switch in.Operation {
 	case opUnwatch:
 		host.Unwatch()
+	case opBeginLaunch:
+		host.BeginLaunch()
+	case opEndLaunch:
+		host.EndLaunch()
+	case opAnnounce:
+		err = host.AnnounceTask(in.Token)
 	case opBeginTask:
-		out.Token, out.Task.Source, err = host.BeginTask(in.Task.Live)
+		out.Token, out.Task.Source, err = host.BeginTask(append(in.Task.Live, in.Task.Options.Sources.Dirs...), in.Task.Options)
 	case opPin:
 		out.Task.Source, err = host.Pin(in.Token, in.From, in.Numbers)
+	case opUseInput:
+		out.Task.Source, err = host.UseInput(in.Token, in.From)
+	case opNoteTask:
+		err = host.NoteTask(in.Token)
+	case opMapGroups:
+		err = host.MapGroups(in.Token, int(in.From))
 	case opNewView:
 		out.Task.Source, err = host.NewView(in.Token, string(in.Path), string(in.Path[min(in.From, uint64(len(in.Path))):]), in.Task.Backing)
 	case opAddToView:
@@ -84,21 +152,35 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 // ask the servers for the directory's owner twice a second, for the sake of fchmod.
 func Unwatch(dir *os.File) error { return send(dir, message{Operation: opUnwatch}, &message{}) }
 
+// BeginLaunch must be the thread's next use of the mount after it has opened the directory. Until EndLaunch, or the directory's close,
+// that thread's calls there need show no more than was confirmed before the open, and it must change nothing there,
+// nor follow a symbolic link or "..". It implies Unwatch.
+func BeginLaunch(dir *os.File) error { return send(dir, message{Operation: opBeginLaunch}, &message{}) }
+
+// EndLaunch must be called by the same thread.
+func EndLaunch(dir *os.File) error { return send(dir, message{Operation: opEndLaunch}, &message{}) }
+
 // Task is one run of 'realmfs pin' at one mount. The mount makes directories for it to bind, which are called sources.
 type Task struct {
-	anchor *os.File
-	token  uint64
-	gate   string
+	anchor      *os.File
+	token       uint64
+	gate        string
+	isAnnounced bool
 }
 
 // BeginTask starts a task, which lasts for as long as the given directory stays open.
 // It takes the inode numbers of the directories in which the task writes, and of the files that it inherits for writing.
-func BeginTask(anchor *os.File, live []uint64) (*Task, error) {
+func BeginTask(anchor *os.File, live []uint64, options TaskOptions) (*Task, error) {
 	var out message
-	if err := send(anchor, message{Operation: opBeginTask, Task: taskFields{Live: live}}, &out); err != nil {
+	// The Dirs are live too, and a message has no room to name a thousand twice.
+	others := slices.DeleteFunc(slices.Clone(live), func(ino uint64) bool { return slices.Contains(options.Sources.Dirs, ino) })
+	if len(others) == len(live) { // The take is in another mount.
+		options.Sources = StepSources{}
+	}
+	if err := send(anchor, message{Operation: opBeginTask, Task: taskFields{Live: others, Options: options}}, &out); err != nil {
 		return nil, err
 	}
-	return &Task{anchor, out.Token, out.Task.Source}, nil
+	return &Task{anchor, out.Token, out.Task.Source, !options.AnnouncesLater}, nil
 }
 
 // Path returns where the task's user finds a source, given the mount point.
@@ -114,6 +196,33 @@ func (t *Task) Pin(dir *os.File, sequence uint64, covered ...uint64) (source str
 	}
 	out, err := t.call(dir, in)
 	return out.Source, err
+}
+
+// UseInput is Pin for a pin that is kept for the task's take. It must be of that directory, or of one that had
+// the same parent, since another may have taken its name. The error is ENOENT if it is no longer kept, and EXDEV if it is of neither.
+func (t *Task) UseInput(dir *os.File, sequence uint64) (source string, err error) {
+	out, err := t.call(dir, message{Operation: opUseInput, From: sequence})
+	return out.Source, err
+}
+
+// Announce must precede the command. It may run beside Pin and UseInput, and so share their round trip.
+func (t *Task) Announce() (err error) {
+	if !t.isAnnounced {
+		_, err = t.call(nil, message{Operation: opAnnounce})
+	}
+	return err
+}
+
+// Note has the mount tell the cluster that the task still runs. See client.Client.NoteTask.
+func (t *Task) Note() error {
+	_, err := t.call(nil, message{Operation: opNoteTask})
+	return err
+}
+
+// MapGroups has the mount map this process's groups in the new user namespace of another, given a pidfd of that. Only root's mount can.
+func (t *Task) MapGroups(pidfd int) error {
+	_, err := t.call(nil, message{Operation: opMapGroups, From: uint64(pidfd)})
+	return err
 }
 
 // NewView returns a source for this task alone, which it will bind at a path within a mount point. No client can remove or replace what is added to a view.

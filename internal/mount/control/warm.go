@@ -133,7 +133,7 @@ func pathOf(dir *os.File) string { return fmt.Sprint("/proc/self/fd/", dir.Fd())
 
 // openPinned opens the present state of a directory, which lasts for as long as the given one stays open.
 func openPinned(dir *os.File) (*os.File, error) {
-	task, err := BeginTask(dir, nil)
+	task, err := BeginTask(dir, nil, TaskOptions{})
 	if err != nil {
 		return nil, err
 	}

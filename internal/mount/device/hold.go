@@ -44,17 +44,6 @@ type Request struct {
 	IsRead bool
 }
 
-// read counts the request that it returns as under way.
-func (h *holds) read(fd uintptr, p []byte) (int, syscall.Errno) {
-	h.reading.Lock()
-	defer h.reading.Unlock()
-	size, errno := briefCall(syscall.SYS_READ, fd, p)
-	if errno == 0 {
-		h.underWay.Add(1)
-	}
-	return size, errno
-}
-
 // Hold holds back requests from now on, except write-backs and those that pass a filter.
 func (d *Device) Hold(passes Filter) {
 	h := &d.holds

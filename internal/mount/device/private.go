@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -29,9 +28,6 @@ func (d *Device) PrivateCopy() (top int, err error) {
 // openInNewNamespace opens a directory in a child's copy of the mount namespace.
 // The namespace ends with the child, and only the directory's mount is left of it.
 func openInNewNamespace(dir string) (int, error) {
-	if self, _ := os.Readlink("/proc/self"); self != strconv.Itoa(os.Getpid()) {
-		return 0, errors.New("/proc belongs to another pid namespace")
-	}
 	nothingToAbort, err := os.Open(os.DevNull)
 	if err != nil {
 		return 0, err

@@ -14,8 +14,8 @@ import (
 )
 
 // Version must rise with each release that changes the state's fields or their meaning.
-// A program takes over from its own version and from all earlier ones.
-const Version uint32 = 2
+// A program takes over from its own release and from the one before it.
+const Version uint32 = 3
 
 // State is what one program gives to the next.
 type State interface {

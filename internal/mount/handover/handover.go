@@ -15,14 +15,12 @@ package handover
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -97,8 +95,7 @@ func (p Part) environment() []string {
 func pathOf(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
 
 // Rehearse runs a program as a child, with this process's arguments, and fails unless that could take over a state.
-// It returns that program's Version.
-func Rehearse(ctx context.Context, program, state *os.File) (version uint32, _ error) {
+func Rehearse(ctx context.Context, program, state *os.File) error {
 	const programFD, stateFD = 3, 4
 	ctx, cancel := context.WithTimeout(ctx, rehearsalLimit)
 	defer cancel()
@@ -107,32 +104,26 @@ func Rehearse(ctx context.Context, program, state *os.File) (version uint32, _ e
 	child.Args, child.Env = os.Args, Part{Role: Rehearsing, state: stateFD}.environment()
 	child.ExtraFiles, child.Stderr, child.WaitDelay = []*os.File{program, state}, &complaint, time.Second
 	output, err := child.Output()
-	rest, isReady := strings.CutPrefix(string(output), ready)
-	told, malformed := strconv.ParseUint(cmp.Or(rest, "1"), 10, 32) // Version 1 does not tell.
 	switch {
-	case err == nil && isReady && malformed == nil:
-		return uint32(told), nil
+	case err == nil && bytes.HasPrefix(output, []byte(ready)):
+		return nil
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		return 0, fmt.Errorf("it was not ready after %v; try again once the cluster answers", rehearsalLimit)
+		return fmt.Errorf("it was not ready after %v; try again once the cluster answers", rehearsalLimit)
 	case complaint.Len() > 0:
-		return 0, errors.New(shorten(strings.TrimPrefix(complaint.String(), "realmfs: ")))
+		return errors.New(shorten(strings.TrimPrefix(complaint.String(), "realmfs: ")))
 	case err == nil:
-		return 0, errors.New("it ended without saying that it is ready")
+		return errors.New("it ended without saying that it is ready")
 	}
-	return 0, err
+	return err
 }
 
 func shorten(failure string) string {
 	return strings.TrimSpace(failure[:min(len(failure), maxFailure)])
 }
 
-// Ready ends a successful rehearsal. A program of version 1 takes anything after the word for a failure.
-func Ready(tellsVersion bool) error {
-	answer := ready
-	if tellsVersion {
-		answer += fmt.Sprint(Version)
-	}
-	_, err := os.Stdout.WriteString(answer)
+// Ready ends a successful rehearsal. Without the version, the level 3 release would take back all mapped pages first.
+func Ready() error {
+	_, err := fmt.Print(ready, Version)
 	return err
 }
 

@@ -47,12 +47,12 @@ func (i *Inode[N]) dropFormerNames(drops func(*Dentry[N]) bool) {
 
 func (i *Inode[N]) dropAllFormerNames() { i.dropFormerNames(func(*Dentry[N]) bool { return true }) }
 
-// NoteAsked precedes a thread's lookup. Thread 0 stands for many, and so proves nothing.
+// NoteAsked precedes a thread's lookup.
 func (t *Table[N]) NoteAsked(at Place[N], thread uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range at.Dir.inode().leavers[at.Name] {
-		if thread != 0 && !slices.Contains(f.passers, thread) {
+		if !slices.Contains(f.passers, thread) {
 			f.passers = append(f.passers[max(0, len(f.passers)+1-maxPassers):], thread)
 		}
 	}

@@ -110,9 +110,23 @@ func (i *Inode[N]) setLinked(linked bool) {
 	}
 }
 
+// dropNames is the only way in which a node loses names. Its directories must lose them too, since Forget finds their
+// answers only by these, and a later lookup would give the kernel a node that it has forgotten.
+func (i *Inode[N]) dropNames(drops func(*Dentry[N]) bool) {
+	i.names = slices.DeleteFunc(i.names, func(d *Dentry[N]) bool {
+		isDropped := drops(d)
+		if isDropped {
+			d.detach()
+		}
+		return isDropped
+	})
+}
+
+func (i *Inode[N]) dropAllNames() { i.dropNames(func(*Dentry[N]) bool { return true }) }
+
 func (i *Inode[N]) removeName(dir *Inode[N], name string) {
 	if i.ID.Snapshot == 0 { // A name in a snapshot has one answer, and a file there may have very many.
-		i.names = slices.DeleteFunc(i.names, func(d *Dentry[N]) bool { return d.dir == dir && d.name == name })
+		i.dropNames(func(d *Dentry[N]) bool { return d.dir == dir && d.name == name })
 	}
 }
 
@@ -166,8 +180,7 @@ func (t *Table[N]) FollowRename(at Place[N], dir client.Node, mayFollow func(N) 
 		}
 		t.mu.Lock()
 		if isBeside() && i.lookups > 0 {
-			i.names[0].detach()
-			i.names = nil
+			i.dropAllNames()
 			i.addName(at.Dir.inode(), at.Name)
 		}
 		t.mu.Unlock()
@@ -253,7 +266,7 @@ func (t *Table[N]) NoteTold(at Place[N], id client.Node, thread uint32) {
 }
 
 // ToldTo returns the inode numbers behind those of some dentries that a thread was the last to
-// be given. A dentry may be nil. Thread 0 stands for many, and so gets none.
+// be given. A dentry may be nil.
 func (t *Table[N]) ToldTo(thread uint32, names ...*Dentry[N]) (inos []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -289,12 +302,21 @@ func (t *Table[N]) UncheckedNames(at Place[N], attr client.Attr, limit int) (n N
 		return n, nil, state
 	}
 	for _, d := range i.names {
-		other := d.byID()
-		if other != at.ByID() && len(others) < limit && !slices.Contains(others, other) {
+		if len(others) == limit {
+			break
+		}
+		if other := d.byID(); other != at.ByID() && !slices.Contains(others, other) {
 			others = append(others, other)
 		}
 	}
 	return n, others, state
+}
+
+// NameCount returns how many names a node has been given under, including those that may have gone since.
+func (t *Table[N]) NameCount(n N) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(n.inode().names)
 }
 
 // OutlivesLinks follows the discovery that some of a node's other names may be false. It reports whether the name at a place was a
@@ -315,14 +337,7 @@ func (t *Table[N]) OutlivesLinks(at Place[N], n N, lost []client.Place) bool {
 func (t *Table[N]) ForgetNames(n N, former []client.Place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	i := n.inode()
-	i.names = slices.DeleteFunc(i.names, func(d *Dentry[N]) bool {
-		isFormer := slices.Contains(former, d.byID())
-		if isFormer {
-			d.detach()
-		}
-		return isFormer
-	})
+	n.inode().dropNames(func(d *Dentry[N]) bool { return slices.Contains(former, d.byID()) })
 }
 
 // Parent returns the node under which the kernel was last known to have a directory. It
@@ -336,6 +351,16 @@ func (t *Table[N]) Parent(dir N) (parent N) {
 	return parent
 }
 
+// PlaceOf returns the name under which the kernel was last known to have a directory, or the zero Place if this mount has removed it.
+func (t *Table[N]) PlaceOf(dir N) client.Place {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if names := dir.inode().names; len(names) > 0 {
+		return client.Place{Dir: names[0].dir.ID, Name: names[0].name}
+	}
+	return client.Place{}
+}
+
 // NamesUpFrom returns the names by which the kernel was last known to reach a directory, beginning with its own.
 func (t *Table[N]) NamesUpFrom(dir N) (names []string) {
 	t.mu.Lock()
@@ -344,6 +369,19 @@ func (t *Table[N]) NamesUpFrom(dir N) (names []string) {
 		names = append(names, i.names[0].name)
 	}
 	return names
+}
+
+// NameOf returns a file's newest name in a directory that passes a test, or else any, or the zero Place. Names in other
+// directories may be long out of date. The test runs under the table's lock.
+func (t *Table[N]) NameOf(file N, prefers func(dir N) bool) (at Place[N]) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, d := range slices.Backward(file.inode().names) {
+		if at = (Place[N]{Dir: d.dir.self, Name: d.name}); d.isLatest() && prefers(d.dir.self) {
+			break
+		}
+	}
+	return at
 }
 
 // DirsAbove returns the inode numbers of all the directories through which the kernel has reached a file.
@@ -383,12 +421,12 @@ func aboveLocked[N any](pending ...*Inode[N]) (dirs []N) {
 	return dirs
 }
 
-// IsIn reports whether the kernel is sure to have a directory's node under the given parent.
-func (t *Table[N]) IsIn(dir N, parent client.Node) bool {
+// IsIn reports whether the kernel is sure to have a directory's node under the parent that has an inode number.
+func (t *Table[N]) IsIn(dir N, parent uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := dir.inode()
-	return !i.moving && len(i.names) == 1 && i.names[0].dir.ID == parent
+	return !i.moving && len(i.names) == 1 && i.names[0].dir.ID.Ino == parent && !i.names[0].dir.ID.ReadOnly()
 }
 
 // BeginMove counts an answer that gives a directory's node at a new place, upon which the kernel
@@ -419,7 +457,8 @@ func (t *Table[N]) EndMove(dir N, to Place[N], isTrueName bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := dir.inode()
-	i.moving, i.names = false, nil
+	i.moving = false
+	i.dropAllNames() // This mount's own rename may have added one meanwhile.
 	i.dropFormerNames(func(f *Dentry[N]) bool { return f.dir != to.Dir.inode() || f.name != to.Name })
 	if isTrueName && t.knownLocked(to, i.ID) == nil {
 		i.addName(to.Dir.inode(), to.Name)

@@ -39,7 +39,6 @@ type Inode[N any] struct {
 
 	// The table's lock guards the rest.
 	lookups  uint64 // The kernel's references.
-	unheld   uint64 // Those of them that have given no program a hold on the node (NoteUnheld).
 	opens    int    // Handles not yet released.
 	mappable int    // Those of them that allow a shared, writable mapping.
 	// names are those under which the kernel has been given the node. One that has proved
@@ -149,7 +148,7 @@ func (t *Table[N]) Forget(number, lookups uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := t.byNumber[number].inode()
-	i.lookups, i.unheld = i.lookups-lookups, 0
+	i.lookups -= lookups
 	if i.lookups > 0 || number == fuse.FUSE_ROOT_ID {
 		return
 	}
@@ -178,16 +177,6 @@ func (t *Table[N]) RetireUnlessOpen(n N) bool {
 	}
 	t.retireLocked(n.inode())
 	return true
-}
-
-// RetireUnlessMappable is RetireUnlessOpen for a node whose other handles may keep it for themselves.
-func (t *Table[N]) RetireUnlessMappable(n N) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if n.inode().mappable == 0 {
-		t.retireLocked(n.inode())
-	}
-	return n.inode().mappable == 0
 }
 
 func (t *Table[N]) retireLocked(i *Inode[N]) {
@@ -270,21 +259,6 @@ func (t *Table[N]) IsOpen(n N) bool {
 	return n.inode().opens > 0
 }
 
-// NoteUnheld follows a lookup by a call that can keep a file's node only by opening it.
-func (t *Table[N]) NoteUnheld(n N) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n.inode().unheld++
-}
-
-// MayBeHeld reports whether a program may be able to reach a file's node without a lookup, as by a descriptor or a bind mount.
-// One who has had it open may have made either of those without any request.
-func (t *Table[N]) MayBeHeld(n N) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.inode().wasOpened || n.inode().unheld != n.inode().lookups
-}
-
 // OpenNodes returns the nodes through which a file is open, in the order of their numbers.
 func (t *Table[N]) OpenNodes(id client.Node) []N {
 	t.mu.Lock()
@@ -292,6 +266,18 @@ func (t *Table[N]) OpenNodes(id client.Node) []N {
 	nodes := slices.Clone(t.open[id])
 	slices.SortFunc(nodes, func(a, b N) int { return cmp.Compare(a.inode().Number, b.inode().Number) })
 	return nodes
+}
+
+// OpenWithNumber returns the live file that is open under an inode number, or the zero Node.
+func (t *Table[N]) OpenWithNumber(ino uint64) client.Node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id := range t.open {
+		if id.Ino == ino && !id.ReadOnly() {
+			return id
+		}
+	}
+	return client.Node{}
 }
 
 // AllOpen returns every node that has handles, and how many.

@@ -82,11 +82,11 @@ func TestADirectoryIsNowhereWhileItMoves(t *testing.T) {
 	shot := client.Attr{Node: client.Node{Ino: client.Root.Ino + 2048}, Mode: syscall.S_IFDIR}
 	from, to := atTop(table, "from"), atTop(table, "to")
 	dir := table.Enter(from, shot, LinkState{})
-	if begun, _ := table.BeginMove(dir, to); !begun || table.IsIn(dir, client.Root) || table.Known(from, shot.Node) != nil {
+	if begun, _ := table.BeginMove(dir, to); !begun || table.IsIn(dir, client.Root.Ino) || table.Known(from, shot.Node) != nil {
 		t.Fatal("the directory still counts as being at its old place")
 	}
 	table.EndMove(dir, to, true)
-	if !table.IsIn(dir, client.Root) || table.Known(to, shot.Node) != dir {
+	if !table.IsIn(dir, client.Root.Ino) || table.Known(to, shot.Node) != dir {
 		t.Fatal("the directory has not arrived")
 	}
 	table.Enter(from, shot, LinkState{})

@@ -10,6 +10,7 @@
 package mapped
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,13 +25,12 @@ type File struct {
 	// the file's contents and overwritten change together. It is locked before mu.
 	order  sync.RWMutex
 	heldUp atomic.Int32 // The write-backs that wait for order.
-	// blocker is the ticket of the change that holds up the file's write-backs and is in Set.Await, or 0.
+	// blocker is the change that holds up the file's write-backs and is in Set.Await, or nil.
 	// There is at most one, since the kernel locks the inode for it.
-	blocker atomic.Uint64
+	blocker atomic.Pointer[blocker]
 
-	mu          sync.Mutex      // It guards the rest, and nothing waits while holding it.
-	handles     int             // The mappable ones. The rest is empty if there are none.
-	users       map[uint32]bool // See AddUser.
+	mu          sync.Mutex // It guards the rest, and nothing waits while holding it.
+	handles     int        // The mappable ones. The rest is empty if there are none.
 	originals   originals
 	overwritten spans.Set // Bytes that no write-back may save, until the kernel reads their page again.
 	due         spans.Set // Those of them whose pages the next fsync drops.
@@ -38,6 +38,8 @@ type File struct {
 	// recentlyRead has the offsets of the pages that were read since a cached write or DropAll last dropped them.
 	// They move to dropping during DropAll.
 	recentlyRead, dropping map[uint64]bool
+	// drops counts those of all pages, as they begin. The kernel has no page whose original is from before keptSince of them.
+	drops, keptSince uint64
 }
 
 // Open counts a mappable handle. If it is the first, the caller must drop the pages that the kernel has.
@@ -45,7 +47,7 @@ func (f *File) Open() (first bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.handles++; f.handles == 1 {
-		f.originals, f.users = originals{}, map[uint32]bool{}
+		f.originals = originals{}
 	}
 	return f.handles == 1
 }
@@ -55,7 +57,7 @@ func (f *File) release() {
 	defer f.mu.Unlock()
 	f.handles--
 	if f.handles == 0 {
-		f.originals, f.users, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil, nil
+		f.originals, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil
 	}
 }
 
@@ -66,20 +68,32 @@ func (f *File) IsMappable() bool {
 	return f.handles > 0
 }
 
-// AddUser notes a user who may write to the pages. Only a remount to an earlier release needs that, whose changes wait for their own user's files.
-func (f *File) AddUser(user uint32) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.handles > 0 {
-		f.users[user] = true
-	}
-}
-
 // MayHaveWrites reports whether the kernel may have a page that a program can write through a mapping.
 func (f *File) MayHaveWrites() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return len(f.originals) > 0
+}
+
+// MayHaveWritesIn is MayHaveWrites for the page at an offset.
+func (f *File) MayHaveWritesIn(page uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, found := f.originals[page]
+	return found
+}
+
+// PagesBelow returns the offsets of the pages that may have mapped writes, up to some offset.
+func (f *File) PagesBelow(end uint64) (offsets []uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for offset, o := range f.originals {
+		if offset < end && o.drops >= f.keptSince {
+			offsets = append(offsets, offset)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
 }
 
 // BeginFill comes before the mount reads the bytes for some pages. The kernel asks for
@@ -110,7 +124,7 @@ func (f *File) Filled(offset uint64, data []byte, basis client.Basis) {
 	}
 	read := extent{offset, data}
 	for page := range read.span().ByPages {
-		f.originals.put(read.part(page), basis)
+		f.originals.put(read.part(page), basis, f.drops)
 	}
 }
 
@@ -127,9 +141,9 @@ func (f *File) Patch(offset uint64, data []byte, basis client.Basis) (doubtful s
 		page := part.WholePages()
 		if part == page { // The kernel does not read a page that the write fills.
 			f.overwritten.Remove(part)
-			f.originals.put(copied.part(part), basis)
+			f.originals.put(copied.part(part), basis, f.drops)
 		} else if old, found := f.originals[page.Start]; found {
-			f.originals[page.Start] = old.patched(copied.part(part))
+			f.originals[page.Start] = original{basis: old.basis, drops: f.drops}
 		}
 		if f.recentlyRead[page.Start] || f.dropping[page.Start] {
 			delete(f.recentlyRead, page.Start)
@@ -194,15 +208,19 @@ func (f *File) Truncated() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.recentlyRead = nil
+	f.drops++
+	f.keptSince = f.drops
 }
 
 // DropAll calls a function that drops all of the file's pages.
 func (f *File) DropAll(drop func()) {
 	f.mu.Lock()
 	f.recentlyRead, f.dropping = nil, f.recentlyRead
+	f.drops++
+	began := f.drops
 	f.mu.Unlock()
 	drop()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.dropping = nil
+	f.dropping, f.keptSince = nil, max(f.keptSince, began)
 }

@@ -1,8 +1,6 @@
 package mapped
 
 import (
-	"maps"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -14,7 +12,6 @@ type State struct {
 	Overwritten, Due, Covered spans.Set
 	RecentlyRead              map[uint64]bool
 	IsMember                  bool // Of the Set.
-	Users                     map[uint32]bool
 }
 
 // OriginalState is that of a page's original.
@@ -22,8 +19,9 @@ type OriginalState struct {
 	Offset, Sum uint64
 	Basis       client.Basis
 
-	Bytes  string // See original.inherited.
-	IsZero bool   // Bytes is left out.
+	// The level 3 release sets one of these for a page that it has taken over from level 2, and would merge with other clients' changes.
+	Bytes  string
+	IsZero bool
 }
 
 // Save adds a file's originals to a list. It returns nil for a file that is not mappable. No request may be answered while the state is in use.
@@ -36,15 +34,11 @@ func (s *Set) Save(f *File, all *[]OriginalState) *State {
 		return nil
 	}
 	state := &State{
-		Handles: f.handles, Users: f.users, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
+		Handles: f.handles, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
 		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals),
 	}
 	for offset, o := range f.originals {
-		saved := OriginalState{Offset: offset, Sum: o.sum, Basis: o.basis, IsZero: o.inherited == zeroPage}
-		if !saved.IsZero {
-			saved.Bytes = o.inherited
-		}
-		*all = append(*all, saved)
+		*all = append(*all, OriginalState{Offset: offset, Sum: o.sum, Basis: o.basis})
 	}
 	return state
 }
@@ -56,13 +50,9 @@ func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode) {
 	}
 	f.handles, f.recentlyRead = state.Handles, state.RecentlyRead
 	f.overwritten, f.due, f.covered = state.Overwritten, state.Due, state.Covered
-	f.originals, f.users = make(originals, state.Originals), map[uint32]bool{}
-	maps.Copy(f.users, state.Users)
+	f.originals = make(originals, state.Originals)
 	for _, saved := range all[state.FirstOriginal:][:state.Originals] {
-		if saved.IsZero {
-			saved.Bytes = zeroPage
-		}
-		f.originals[saved.Offset] = original{saved.Basis, saved.Sum, saved.Bytes}
+		f.originals[saved.Offset] = original{basis: saved.Basis, sum: saved.Sum}
 	}
 	if state.IsMember {
 		s.Add(f, inode)

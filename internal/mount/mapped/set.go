@@ -52,12 +52,8 @@ type member struct {
 type Change struct {
 	// Blocks is the file whose write-backs the kernel holds up until the change has been answered, if any.
 	Blocks *File
-	// SyncRest, if set, is Inode.Sync for those of that file's pages that are not held up.
+	// SyncRest, if set, is Inode.Sync for those of that file's pages that are not held up. Later changes may call it too.
 	SyncRest func()
-	// Only, if set, leaves out all other files.
-	Only *File
-	// GivesUp, if set, is asked now and then whether to wait no longer.
-	GivesUp func() bool
 	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
 	SkipsOtherWriters bool
 	// FailsAtOtherWriter ends the wait with ErrOtherWriter at such a file.
@@ -98,6 +94,21 @@ func (s *Set) IsEmpty() bool {
 	return len(s.members) == 0
 }
 
+// HasOtherThan reports whether any file but one may have mapped writes.
+func (s *Set) HasOtherThan(f *File) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.members) > 1 || len(s.members) == 1 && s.members[f] == nil
+}
+
+// Inodes returns those of the files that may have mapped writes.
+func (s *Set) Inodes() (all []Inode) {
+	for _, m := range s.all() {
+		all = append(all, m.inode)
+	}
+	return all
+}
+
 func (s *Set) all() []*member {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -106,25 +117,27 @@ func (s *Set) all() []*member {
 
 // Await returns once the mapped writes that came before a change are in the client's log, or ctx has ended.
 func (s *Set) Await(ctx context.Context, change Change) error {
-	todo := slices.DeleteFunc(s.all(), func(m *member) bool { return change.Only != nil && m.file != change.Only })
+	todo := s.all()
 	if len(todo) == 0 {
 		return nil
 	}
 	if change.SyncRest != nil && change.Blocks.MayHaveWrites() {
-		if err := s.syncRest(ctx, change.SyncRest); err != nil {
-			return err
+		select {
+		case <-s.beginSyncRest(change.SyncRest):
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	w := wait{Change: change}
+	w := wait{Change: change, set: s}
 	if change.Blocks != nil {
 		w.ticket = s.tickets.Add(1)
-		change.Blocks.blocker.Store(w.ticket)
-		defer change.Blocks.blocker.Store(0)
+		change.Blocks.blocker.Store(&blocker{w.ticket, change.SyncRest})
+		defer change.Blocks.blocker.Store(nil)
 	}
 	for len(todo)+len(w.underWay) > 0 {
 		if len(todo) > 0 && len(w.underWay) < maxStalled {
-			if m := todo[0]; !w.givesUp(ctx, m) {
-				w.underWay = append(w.underWay, pendingSync{m, s.beginSync(m)})
+			if p := (&pendingSync{member: todo[0]}); w.goesOn(ctx, p) {
+				w.underWay = append(w.underWay, p)
 			}
 			todo = todo[1:]
 		}
@@ -135,7 +148,7 @@ func (s *Set) Await(ctx context.Context, change Change) error {
 	return nil
 }
 
-func (s *Set) syncRest(ctx context.Context, sync func()) error {
+func (s *Set) beginSyncRest(sync func()) <-chan struct{} {
 	done := make(chan struct{})
 	go func() { // It ends with the kernel's connection at the latest.
 		s.syncs <- struct{}{}
@@ -143,12 +156,7 @@ func (s *Set) syncRest(ctx context.Context, sync func()) error {
 		<-s.syncs
 		close(done)
 	}()
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return done
 }
 
 // beginSync returns a channel that is closed at the end of a Sync that began after the call.
@@ -186,13 +194,21 @@ func (s *Set) syncWhileWanted(m *member) {
 // wait is one call of Await.
 type wait struct {
 	Change
+	set      *Set
 	ticket   uint64 // Not 0 if the change blocks a file.
-	underWay []pendingSync
+	underWay []*pendingSync
 }
 
 type pendingSync struct {
 	*member
-	done <-chan struct{}
+	done   <-chan struct{} // Nil until it has begun.
+	isRest bool            // It is the SyncRest of the change that blocks the file.
+}
+
+// blocker is a change that holds up a file's write-backs.
+type blocker struct {
+	ticket   uint64
+	syncRest func()
 }
 
 // pause waits a moment for the latest Sync, and forgets all that are over or no longer worth waiting for.
@@ -206,23 +222,35 @@ func (w *wait) pause(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	w.underWay = slices.DeleteFunc(w.underWay, func(p pendingSync) bool {
+	w.underWay = slices.DeleteFunc(w.underWay, func(p *pendingSync) bool {
 		select {
 		case <-p.done:
 			return true
 		default:
-			return w.givesUp(ctx, p.member)
+			return !w.goesOn(ctx, p)
 		}
 	})
-	if w.FailsAtOtherWriter && slices.ContainsFunc(w.underWay, func(p pendingSync) bool { return p.inode.AwaitsOtherWriter(ctx) }) {
+	if w.FailsAtOtherWriter && slices.ContainsFunc(w.underWay, func(p *pendingSync) bool { return p.inode.AwaitsOtherWriter(ctx) }) {
 		return ErrOtherWriter
 	}
 	return nil
 }
 
-// givesUp avoids deadlock: a change that blocks a file waits neither for that one, nor for one that an earlier waiting change blocks.
-func (w *wait) givesUp(ctx context.Context, m *member) bool {
-	blocker := m.file.blocker.Load()
-	return blocker != 0 && blocker <= w.ticket || !m.file.IsMappable() ||
-		w.GivesUp != nil && w.GivesUp() || w.SkipsOtherWriters && m.inode.AwaitsOtherWriter(ctx)
+// goesOn reports whether a file is worth waiting for, and sees to it that the right Sync is under way. To avoid deadlock, a change that
+// blocks a file awaits the write-backs neither of that one, nor of one that an earlier waiting change blocks. It has the latter's SyncRest for that.
+func (w *wait) goesOn(ctx context.Context, p *pendingSync) bool {
+	if !p.file.IsMappable() || w.SkipsOtherWriters && p.inode.AwaitsOtherWriter(ctx) {
+		return false
+	}
+	switch b := p.file.blocker.Load(); {
+	case p.isRest:
+	case b != nil && b.ticket <= w.ticket:
+		if b.ticket == w.ticket || b.syncRest == nil {
+			return false
+		}
+		p.done, p.isRest = w.set.beginSyncRest(b.syncRest), true
+	case p.done == nil:
+		p.done = w.set.beginSync(p.member)
+	}
+	return true
 }

@@ -145,3 +145,17 @@ func TestManyWaitsTogetherTakeABoundedNumberOfThreads(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeHasTheRestOfAFileSyncedThatAnEarlierOneBlocks(t *testing.T) {
+	var set Set
+	var earlier, later File
+	var rests atomic.Int32
+	for _, f := range []*File{&earlier, &later} {
+		f.Open()
+		set.Add(f, nil) // A Sync of either would wait for ever.
+	}
+	earlier.blocker.Store(&blocker{set.tickets.Add(1), func() { rests.Add(1) }})
+	if err := set.Await(t.Context(), Change{Blocks: &later}); err != nil || rests.Load() != 1 {
+		t.Errorf("the rest was synced %d times: %v", rests.Load(), err)
+	}
+}

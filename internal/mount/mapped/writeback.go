@@ -59,6 +59,20 @@ func (f *File) WriteBack(ctx context.Context, h Handle, offset uint64, data []by
 	return nil
 }
 
+// SavePage is WriteBack for one page that the kernel does not send. It calls read for the page's bytes, as far as the kernel has any.
+// The handle keeps an error for the program.
+func (f *File) SavePage(ctx context.Context, h Handle, offset uint64, discard func(spans.Span), read func() []byte) {
+	f.order.Lock()
+	defer f.order.Unlock()
+	page := extent{offset, read()}
+	f.mu.Lock()
+	isSaved := len(page.data) == 0 || f.originals[offset].is(page.data)
+	f.mu.Unlock()
+	if !isSaved && f.writeBackPage(ctx, h, page) != nil {
+		discard(page.span().WholePages())
+	}
+}
+
 // SaveAhead saves bytes that the kernel is about to put into pages. The caller must drop those, as after Overwrite.
 // The handle keeps an error for the program, as it does that of a write-back.
 func (f *File) SaveAhead(ctx context.Context, h Handle, offset uint64, data []byte) {
@@ -88,7 +102,7 @@ func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 			return h.RefuseWriteBack(err)
 		}
 		if !old.is(now) {
-			return f.merge(ctx, h, old, page, parts)
+			return h.RefuseWriteBack(errMixedPage)
 		}
 		basis, err = present, save(ctx, h, page, parts, present)
 	}
@@ -96,29 +110,13 @@ func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if f.handles > 0 {
-			f.originals.put(page, basis)
+			f.originals.put(page, basis, f.drops)
 		}
 	}
 	return err
 }
 
-// merge is for a page that another client has changed.
-func (f *File) merge(ctx context.Context, h Handle, old original, page extent, parts []spans.Span) error {
-	if old.inherited == "" {
-		return h.RefuseWriteBack(errMixedPage)
-	}
-	if err := save(ctx, h, page, old.differences(page, parts), 0); err != nil {
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.handles > 0 {
-		f.originals[page.offset] = old.patched(page)
-	}
-	return nil
-}
-
-// save writes parts of a page, if the file has the given basis or that is 0.
+// save writes parts of a page, if the file has the given basis.
 func save(ctx context.Context, h Handle, page extent, parts []spans.Span, basis client.Basis) error {
 	for _, part := range parts {
 		w := client.Write{Data: page.part(part).data, Offset: int64(part.Start), WriteBack: true, Within: true, Basis: basis}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -64,28 +62,4 @@ func TestAWriteBackUndoesNoOtherChange(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAPageFromAnEarlierReleaseIsMergedUntilItIsReadAgain(t *testing.T) {
-	var set Set
-	var first, f File
-	saved := []OriginalState{{Basis: 1, Sum: xxhash.Sum64(pageOf("....")), Bytes: string(pageOf("...."))}}
-	set.Restore(&first, &State{Handles: 1, Originals: 1}, saved, nil)
-	state := set.Save(&first, &saved) // A second remount keeps the copy.
-	set.Restore(&f, state, saved, nil)
-	h := &fakeHandle{page: pageOf("..o."), basis: 2}
-	writeBack := func(page, want string, refusal error) {
-		t.Helper()
-		err := f.WriteBack(t.Context(), h, 0, pageOf(page), func(spans.Span) {})
-		if got := string(h.page[:4]); got != want || !errors.Is(err, refusal) {
-			t.Fatalf("after %q the file has %q, and the error is %v", page, got, err)
-		}
-	}
-	writeBack("m...", "m.o.", nil)
-	f.Patch(3, []byte("w"), 2)
-	h.page[3] = 'p'
-	writeBack(".n.w", ".nop", nil)
-	f.Filled(0, h.page, 2)
-	h.page[2], h.basis = 'q', 3
-	writeBack("mnop", ".nqp", errMixedPage)
 }

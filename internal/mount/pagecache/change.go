@@ -27,7 +27,16 @@ type Change struct {
 
 // BeginChange comes before a write or a truncation is passed to the client, where it may wait for the servers.
 // The kernel's size may be impossible to lower meanwhile, and that is no reason for a fill to fail.
-func (f *File) BeginChange() { f.changes.Add(1) }
+func (f *File) BeginChange(ctx context.Context) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.guardedCuts > 0 { // Rule 7.
+		ctx, cancel := context.WithTimeout(ctx, ownPageLimit)
+		defer cancel()
+		f.awaitLocked(ctx, func() bool { return f.guardedCuts == 0 })
+	}
+	f.changes.Add(1)
+}
 
 // EndChange follows BeginChange when the client has returned.
 func (f *File) EndChange() { f.changes.Add(-1) }
@@ -46,9 +55,38 @@ func (f *File) Changed(ctx context.Context, c Change) {
 		f.unpadBelow(c.End)
 		return
 	}
-	ctx, cancel := c.patience(ctx)
-	defer cancel()
-	f.Drop(ctx, padding...)
+	if !c.HoldsPages {
+		f.Drop(ctx, padding...)
+		return
+	}
+	for _, s := range padding {
+		f.dropUnlessHeld(ctx, s)
+	}
+}
+
+// dropUnlessHeld waits for the drop of some padding for as long as a reader could get that. The change itself can hold up only two kinds
+// of page. One that a write keeps locked cannot be read. A dirty one is lent under the lease, so its padding hides nobody's bytes.
+func (f *File) dropUnlessHeld(ctx context.Context, padding spans.Span) {
+	dropped := f.BeginDrop(padding)
+	for !endsSoon(ctx, dropped) && ctx.Err() == nil {
+		_, mayBeDirty := f.MappableHandle()
+		var shows bool
+		if mayBeDirty || !endsSoon(ctx, begin(func() { shows = f.inode.Shows(padding.WholePages().Start) })) || !shows {
+			return
+		}
+	}
+}
+
+// endsSoon waits for half of ownPageLimit, in steps, so that a pause of the mount does not count.
+func endsSoon(ctx context.Context, done <-chan struct{}) bool {
+	for waited := time.Duration(0); waited < ownPageLimit/2 && ctx.Err() == nil; waited += longestPause {
+		select {
+		case <-done:
+			return true
+		case <-time.After(longestPause):
+		}
+	}
+	return false
 }
 
 func (f *File) awaitReadersBelow(ctx context.Context, size uint64) {

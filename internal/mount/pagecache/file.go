@@ -17,6 +17,10 @@
 //     nothing, and lowers it by a call of its own, whose end it sees (shrink.go). The size does not rise during that call.
 //  5. While a mapping can be written, this mount's own changes drop only the pages that they touch, since a page that is dropped
 //     while a direct read fills it loses those bytes. The kernel drops all pages when it is told a new mtime, so it is not told one.
+//  6. A write-back stops at the kernel's size, and clears the rest of that page. So a page that can be written is filled only
+//     once that size covers its bytes. If that cannot be brought about, the read of the page fails (rise.go).
+//  7. A truncation, or the call that lowers the size, waits for locked pages, whose fills would wait for it by rules 4 and 6 if the file grew meanwhile.
+//     So while pages can be written, the mount keeps the write lease during that call, and holds its own changes back (shrink.go).
 //
 // The mount knows the kernel's size by bounds, which only a measurement narrows, and never the passing of time.
 // One that cannot reach itself cannot measure, and has to trust that the kernel has taken the latest size.
@@ -47,6 +51,8 @@ type Inode interface {
 	DiscardAnswers()
 	// DropPages waits for the requests that have those pages locked, and for the write-back of those that are dirty.
 	DropPages(spans.Span)
+	// Shows reports whether the kernel gives out a byte from its pages. It waits while that page is locked and has yet to be read.
+	Shows(offset uint64) bool
 	// DroppingAll calls a function that drops all of the pages.
 	DroppingAll(func())
 	// Lengthen raises the size, if that is smaller. Then it waits for whoever has the last page locked.
@@ -54,6 +60,8 @@ type Inode interface {
 	// Shorten makes a lookup, and answers it with a size if stillWanted reports true by then. The kernel takes that size
 	// unless something crosses the answer. Then it clears and drops pages, and waits for those that are locked.
 	Shorten(size uint64, stillWanted func() bool)
+	// KeepLease keeps other clients from changing the file until release is called. It does not wait for one that is silent.
+	KeepLease() (release func())
 	// OpenGauge fails if the mount cannot reach itself. It includes a DiscardAnswers.
 	OpenGauge() (Gauge, error)
 	// WhileLocked calls a function while the kernel keeps the inode locked, so that no write and no setattr
@@ -74,6 +82,7 @@ type Access struct {
 	Reads    bool
 	Writes   bool
 	Appends  bool
+	Confirms bool // It was opened with O_SYNC or O_DSYNC.
 	ByChoice bool // It is cached, though it could have been direct.
 }
 
@@ -86,7 +95,8 @@ type File struct {
 	changes atomic.Int32 // Those between BeginChange and EndChange.
 	drops   atomic.Int32 // Those from BeginDrop that are under way.
 
-	refreshing sync.Mutex // Held during a refresh, which waits for the kernel. It is locked before mu.
+	refreshing sync.Mutex // Held during a refresh, which waits for the kernel. It is locked before dropping.
+	dropping   sync.Mutex // Held while all pages are dropped. It is locked before mu.
 
 	mu      sync.Mutex    // It guards the rest, and nothing waits while holding it.
 	changed chan struct{} // Closed when something happens that await may be waiting for. Nil if nobody waits.
@@ -97,7 +107,10 @@ type File struct {
 	mappable  int // How many of the handles are so.
 	refreshes int // How many are under way.
 	tries     int // How many calls of drops into the kernel are.
+	lockWaits int // How many calls of AwaitLock are.
 	size      size
+
+	isRiseStalled bool // See AwaitLock.
 
 	end     uint64                // The kernel has no page from here on.
 	padding map[spans.Span]uint64 // Where pages may have padding, and by which fill.
@@ -111,6 +124,7 @@ type File struct {
 	shrink      *shrink // Nil unless the size is being measured and lowered.
 	cut         *cut    // The latest call of Shorten, until it is over or the kernel is seen to have its size.
 	cuts        int     // How many such calls are under way.
+	guardedCuts int     // How many of those hold changes back, by rule 7.
 	locking     bool    // A call of WhileLocked is.
 	unreachable bool    // The latest OpenGauge has failed.
 }
@@ -154,6 +168,13 @@ func (f *File) IsDirect(handle uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.handles[handle].Direct
+}
+
+// ConfirmsDirectly reports whether a handle goes past the cache, and was opened to confirm each write.
+func (f *File) ConfirmsDirectly(handle uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.handles[handle].Direct && f.handles[handle].Confirms
 }
 
 // IsMappable reports whether a handle allows a shared mapping that can be written.

@@ -110,7 +110,7 @@ func TestAFillOutwaitsAWriteThatWaitsForTheServers(t *testing.T) {
 		k.answerAppend()()
 		k.resize(100)
 		unlock := hold(k.inodeLock)
-		k.BeginChange()
+		k.BeginChange(k.ctx)
 		time.AfterFunc(time.Minute, func() { k.EndChange(); unlock() })
 		k.mustFault()
 	})
@@ -190,4 +190,99 @@ func TestReadersByChoiceAreWaitedForBeforeTheSizeRises(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestACachedWriteUncoversNoPaddingHoweverLongItsDropTakes(t *testing.T) {
+	play(t, func(_ *testing.T, k *toyKernel) {
+		time.AfterFunc(time.Minute, hold(k.pageLock))
+		k.resize(3000)
+		k.Changed(k.ctx, Change{Handle: writer, End: 3000, Written: spans.Of(2999, 3000), HoldsPages: true})
+		k.step("answer", func() { k.kernelSize = 3000 })
+	})
+}
+
+func TestACachedWriteDoesNotWaitForAPageThatItKeepsLocked(t *testing.T) {
+	play(t, func(_ *testing.T, k *toyKernel) {
+		defer hold(k.pageLock)()
+		k.step("evict", func() { k.cached = false })
+		k.resize(3000)
+		k.Changed(k.ctx, Change{Handle: writer, End: 3000, Written: spans.Of(2999, 3000), HoldsPages: true})
+		k.wantCalls("evict")
+	})
+}
+
+// faultToWrite begins a fill under rule 6, after another mount's append.
+func (k *toyKernel) faultToWrite() error {
+	defer hold(k.pageLock)()
+	k.step("", func() { k.cached = false })
+	k.resize(2000)
+	return k.AwaitSize(k.ctx, firstPage, func() (client.Attr, error) { return k.Stat(k.ctx) })
+}
+
+func TestAFillWaitsUntilTheSizeCoversItsBytes(t *testing.T) {
+	play(t, func(t *testing.T, k *toyKernel) {
+		k.BeginChange(k.ctx) // It waits for the servers, with the inode locked.
+		time.AfterFunc(time.Minute, hold(k.rising))
+		if err := k.faultToWrite(); err != nil {
+			t.Error(err)
+		}
+		k.wantSize(2000)
+	})
+}
+
+func TestAFillFailsUnlessTheSizeIsKnownToCoverItsBytes(t *testing.T) {
+	for name, hinder := range map[string]func(*toyKernel){
+		"a write has the inode's lock": func(k *toyKernel) { time.AfterFunc(time.Minute, hold(k.rising)) },
+		"the size cannot be measured":  func(k *toyKernel) { k.unreachable = true },
+	} {
+		play(t, func(t *testing.T, k *toyKernel) {
+			hinder(k)
+			if err := k.faultToWrite(); !errors.Is(err, syscall.EINTR) {
+				t.Errorf("%s: %v", name, err)
+			}
+			time.Sleep(time.Hour)
+			if err := k.faultToWrite(); err != nil {
+				t.Errorf("%s, and the next try gives %v", name, err)
+			}
+		})
+	}
+}
+
+// The cut has been taken, and is yet to clear the page, when the file is to grow and a fault locks that page.
+func TestAFillNeverWaitsForACutThatWaitsForItsPage(t *testing.T) {
+	for name, admit := range map[string]func(*toyKernel) (done func()){
+		"another mount": func(k *toyKernel) func() { return hold(k.lease) },
+		"this mount":    func(k *toyKernel) func() { k.BeginChange(k.ctx); return k.EndChange },
+	} {
+		play(t, func(t *testing.T, k *toyKernel) {
+			k.Open(3, Access{Mappable: true})
+			resume := hold(k.clearing)
+			k.resize(100)
+			k.follow()
+			go func() {
+				defer admit(k)()
+				k.resize(2000)
+			}()
+			synctest.Wait()
+			defer hold(k.pageLock)()
+			resume()
+			if err := k.AwaitSize(k.ctx, firstPage, func() (client.Attr, error) { return k.Stat(k.ctx) }); err != nil {
+				t.Errorf("beside a write of %s: %v", name, err)
+			}
+		})
+	}
+}
+
+// A write has given the kernel the same size, so no measurement shows that the rise has been taken.
+func TestAFillNeverWaitsForARiseThatWaitsForItsPage(t *testing.T) {
+	play(t, func(t *testing.T, k *toyKernel) {
+		k.answerAppend()()
+		defer hold(k.pageLock)()
+		k.step("", func() { k.cached = false })
+		k.Stall(firstPage, k.follow)
+		k.resize(100)
+		if _, err := k.Fill(k.ctx, firstPage, func() (int, error) { return 100, nil }); err != nil {
+			t.Error(err)
+		}
+	})
 }

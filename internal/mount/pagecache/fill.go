@@ -59,7 +59,7 @@ func (f *File) acceptFill(ctx context.Context, pages spans.Span, end uint64) (bo
 	}
 	shrink := f.beginShrinkLocked()
 	// A write may need one of these pages before it can end. The kernel can do without read-ahead.
-	if pages.End-pages.Start > spans.PageSize && max(f.size.call.size, f.size.rise.size) > end {
+	if pages.End-pages.Start > spans.PageSize && max(f.size.call.size, f.size.rise.size, f.size.late) > end {
 		return false, errTooLong
 	}
 	f.stallLocked(pages, func() {
@@ -80,13 +80,6 @@ func (f *File) Stall(pages spans.Span, wait func()) {
 		defer f.mu.Lock()
 		wait()
 	})
-}
-
-// HasStalledFill reports whether a fill keeps pages locked while it waits for a lease or a smaller size.
-func (f *File) HasStalledFill() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return len(f.stalled) > 0
 }
 
 func (f *File) stallLocked(pages spans.Span, wait func()) {
@@ -137,14 +130,13 @@ func (f *File) BeginDropAll() <-chan struct{} {
 	f.drops.Add(1)
 	return begin(func() {
 		defer f.drops.Add(-1)
-		f.refreshing.Lock()
-		defer f.refreshing.Unlock()
 		f.dropAll()
 	})
 }
 
-// dropAll needs File.refreshing.
 func (f *File) dropAll() {
+	f.dropping.Lock()
+	defer f.dropping.Unlock()
 	if f.MayHavePages() {
 		f.inode.DroppingAll(func() { f.drop(spans.WholeFile) })
 	}

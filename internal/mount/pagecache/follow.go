@@ -13,6 +13,8 @@ type Need struct {
 	Pages bool
 	// Size must be the file's own. Otherwise it may stay too great for as long as there are no pages.
 	Size bool
+	// Nothing says that the caller can do without either, and must not wait behind an append that has stalled.
+	Nothing bool
 }
 
 // Follow applies rule 1, given attributes that the client has just returned. The kernel may make it wait
@@ -25,12 +27,15 @@ func (f *File) Follow(ctx context.Context, attr client.Attr, need Need) error {
 	isTooLong := func() bool { return (f.end > 0 || need.Size) && f.size.high > f.newest.Size }
 	isOld := !f.Mirror.Holds(attr) || f.refreshes > 0
 	rises := f.size.low < attr.Size
-	if rises || isOld && (need.Pages || isTooLong()) {
+	givesUp := func() bool { return need.Nothing && f.isRiseStalled }
+	if !givesUp() && (rises || isOld && (need.Pages || isTooLong())) {
+		var done bool
 		f.refreshes++
-		done := begin(f.refresh)
-		f.mu.Unlock()
-		await(ctx, done)
-		f.mu.Lock()
+		go func() { // It ends with the kernel's connection at the latest.
+			f.refresh()
+			f.update(func() { done = true })
+		}()
+		f.awaitLocked(ctx, func() bool { return done || givesUp() })
 	}
 	if !isTooLong() {
 		return nil

@@ -34,7 +34,7 @@ func (f *File) IsIdle() bool {
 }
 
 func (f *File) isIdleLocked() bool {
-	return f.refreshes == 0 && f.tries == 0 && f.drops.Load() == 0 && f.shrink == nil && f.cuts == 0 && !f.locking
+	return f.refreshes == 0 && f.tries == 0 && f.drops.Load() == 0 && f.shrink == nil && f.cuts == 0 && !f.locking && f.size.lateCalls == 0
 }
 
 // Save reports false unless the File is idle.

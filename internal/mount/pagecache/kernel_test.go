@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -23,6 +24,8 @@ type toyKernel struct {
 	t                   *testing.T
 	pageLock, inodeLock chan struct{}
 	clearing            chan struct{} // A lock that a cut needs between taking its size and clearing the page.
+	rising              chan struct{} // A lock that a rise needs, as it does the inode's beside a cached append.
+	lease               chan struct{}
 
 	mu          sync.Mutex
 	fileSize    uint64
@@ -37,6 +40,7 @@ type toyKernel struct {
 func newToy(t *testing.T, size uint64) *toyKernel {
 	k := &toyKernel{t: t, fileSize: size, kernelSize: size}
 	k.pageLock, k.inodeLock, k.clearing = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	k.rising, k.lease = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.File = New(t.Context(), k, size)
 	k.Open(reader, Access{Reads: true})
 	k.Open(writer, Access{Direct: true})
@@ -67,9 +71,10 @@ func (k *toyKernel) Stat(context.Context) (attr client.Attr, _ error) {
 	return attr, nil
 }
 
-func (k *toyKernel) DiscardAnswers()         {}
-func (k *toyKernel) DroppingAll(drop func()) { drop() }
-func (k *toyKernel) Close()                  {}
+func (k *toyKernel) DiscardAnswers()             {}
+func (k *toyKernel) DroppingAll(drop func())     { drop() }
+func (k *toyKernel) KeepLease() (release func()) { return hold(k.lease) }
+func (k *toyKernel) Close()                      {}
 
 func (k *toyKernel) DropPages(s spans.Span) {
 	if s.Start < spans.PageSize {
@@ -78,9 +83,22 @@ func (k *toyKernel) DropPages(s spans.Span) {
 	}
 }
 
+func (k *toyKernel) Shows(uint64) (shows bool) {
+	k.step("", func() { shows = k.cached })
+	if !shows {
+		hold(k.pageLock)()
+	}
+	return shows
+}
+
 func (k *toyKernel) Lengthen(size uint64) {
-	k.step("lengthen", func() { k.kernelSize = max(k.kernelSize, size) })
-	hold(k.pageLock)()
+	k.AwaitLock(func(func()) { hold(k.rising)() })
+	var isTaken atomic.Bool
+	k.AwaitRise(size, func() {
+		k.step("lengthen", func() { k.kernelSize = max(k.kernelSize, size) })
+		isTaken.Store(true)
+		hold(k.pageLock)()
+	}, isTaken.Load)
 }
 
 func (k *toyKernel) Shorten(size uint64, stillWanted func() bool) {

@@ -31,6 +31,9 @@ type shrink struct {
 	fitted  int // The latest of them in which the kernel's size was no greater than the file's.
 	tries   int // How many cuts it has begun.
 	waiters int // The callers of Follow that wait for it.
+
+	needsLease bool   // Its next cut does, by rule 7.
+	release    func() // Set while it keeps the lease.
 }
 
 // cut is a call of Shorten.
@@ -73,6 +76,10 @@ func (f *File) beginShrinkLocked() *shrink {
 		go func() {
 			err := f.runShrink(s)
 			f.update(func() { s.err, f.shrink = err, nil })
+			if s.release != nil {
+				defer s.release()
+				f.update(func() { f.awaitLocked(f.ctx, func() bool { return f.cuts == 0 }) })
+			}
 		}()
 	}
 	return f.shrink
@@ -101,6 +108,9 @@ func (f *File) runShrink(s *shrink) error {
 		done, err := f.shrinkOnce(s, gauge, waited >= lockPatience)
 		if done || err != nil {
 			return err
+		}
+		if s.needsLease && s.release == nil {
+			s.release = f.inode.KeepLease()
 		}
 		if err := wire.Sleep(f.ctx, pause); err != nil {
 			return err
@@ -142,15 +152,17 @@ func (f *File) shrinkOnce(s *shrink, gauge Gauge, impatient bool) (done bool, _ 
 	if callRises {
 		f.lockInodeLocked()
 	}
-	isOvertaken := attr.Precedes(f.newest) || max(f.size.allowed, f.size.rise.size) > attr.Size
+	isOvertaken := attr.Precedes(f.newest) || max(f.size.allowed, f.size.rise.size, f.size.late) > attr.Size
 	if measured > attr.Size && f.cut == nil && !isOvertaken && (!callRises || impatient && s.waiters > 0) {
-		s.tries++
-		f.beginCutLocked(attr.Size)
+		if s.needsLease = f.mappable > 0 && f.end > 0; !s.needsLease || s.release != nil {
+			s.tries++
+			f.beginCutLocked(attr.Size, s.needsLease)
+		}
 	}
 	return f.size.high <= attr.Size && f.cut == nil, nil
 }
 
-func (f *File) beginCutLocked(size uint64) {
+func (f *File) beginCutLocked(size uint64, isGuarded bool) {
 	c := &cut{size: size}
 	f.cut = c
 	f.cuts++
@@ -158,9 +170,12 @@ func (f *File) beginCutLocked(size uint64) {
 	go func() {
 		// The kernel will clear the rest of the last page in place, and a pipe may refer to that page.
 		if c.size%spans.PageSize != 0 {
-			f.BeginChange() // This too can wait for the servers.
+			f.changes.Add(1) // This too can wait for the servers.
 			f.drop(spans.Of(c.size-1, c.size))
 			f.EndChange()
+		}
+		if isGuarded {
+			defer f.guard(c)()
 		}
 		f.inode.Shorten(c.size, func() bool {
 			f.mu.Lock()
@@ -174,6 +189,18 @@ func (f *File) beginCutLocked(size uint64) {
 			}
 		})
 	}()
+}
+
+// guard holds this mount's changes back, and cancels a cut that an earlier one may have overtaken.
+func (f *File) guard(c *cut) (done func()) {
+	f.update(func() {
+		f.guardedCuts++
+		c.cancelled = c.cancelled || f.changes.Load() > 0
+	})
+	if attr, err := f.inode.Stat(f.ctx); err != nil || attr.Size > c.size {
+		f.update(func() { c.cancelled = true })
+	}
+	return func() { f.update(func() { f.guardedCuts-- }) }
 }
 
 // lockInodeLocked finds out when the latest call is over. It keeps the next one out until the size has been

@@ -8,8 +8,13 @@ type size struct {
 	allowed uint64
 	// expected is the size that the kernel has if it has ignored nothing that it was told.
 	expected uint64
-	call     call
-	rise     rise
+	// seen is a size that the kernel has been measured to have at least, and has not been told to go below since.
+	seen uint64
+	call call
+	rise rise
+	// late is the greatest size of the lateCalls: those of Lengthen that have outlasted their rises, and may not have been taken.
+	late      uint64
+	lateCalls int
 }
 
 // call is the latest write, fallocate or setattr, until it is known to be over. The kernel takes its size whatever
@@ -31,7 +36,7 @@ type rise struct {
 // allow notes a size that the kernel may take in place of the one that it has.
 func (s *size) allow(size uint64) {
 	s.low, s.rise.low = min(s.low, size), min(s.rise.low, size)
-	s.expected = size
+	s.expected, s.seen = size, min(s.seen, size)
 	s.allowRise(size)
 }
 
@@ -52,7 +57,7 @@ func (s *size) measured(size, outstanding uint64) {
 // beginMeasurement returns the greatest size that the kernel has been given, and may be yet to take.
 func (s *size) beginMeasurement() (outstanding uint64) {
 	s.allowed = 0
-	return max(s.call.size, s.rise.size)
+	return max(s.call.size, s.rise.size, s.late)
 }
 
 // Reaches reports whether the kernel is sure to have this size at least.

@@ -4,18 +4,23 @@
 // A caller that may mount makes the namespace on one of its own threads. Any other needs a user namespace, which
 // a process with several threads cannot enter. It starts its own program again there, as a helper that
 // makes the binds, gives up the rights that came with the namespace, and becomes the command.
+// A helper also starts any command that needs a seccomp filter, which no thread of the caller may keep.
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/pin/listener"
 )
 
 // Plan says what a command is to see.
@@ -23,6 +28,17 @@ type Plan struct {
 	Binds   []Bind // They are made in this order.
 	Dir     string // The working directory, to be found again after the binds. Empty to keep it.
 	Command []string
+	Duties  listener.Duties // The least that its listener must do. A user namespace may add to them.
+	Views   listener.ViewNames
+}
+
+// Started is a command that has been started.
+type Started struct {
+	ID int
+	// Mounts is the namespace's table of mounts, in the form of /proc/PID/mountinfo. It is
+	// nil if a helper has failed, in which case the child says why and exits with StatusFailed.
+	Mounts   *os.File
+	Listener *listener.Process // Another child, or nil.
 }
 
 // Bind shows at one path what another led to before any bind was made.
@@ -30,6 +46,9 @@ type Bind struct {
 	Source, Target string
 	Recursive      bool // The mounts below Source come along.
 	Replaces       bool // Target is a mount point, whose present mount is taken away if the kernel allows that.
+	// Flags, unless it is 0, takes the place of the source's MS_RDONLY, MS_NOSUID and so on. A user namespace can take none away.
+	Flags uintptr
+	Inode uint64 // Unless it is 0, Source must lead to the one with this number.
 }
 
 // These are the exit statuses of env(1) for a command that did not run.
@@ -38,6 +57,11 @@ const (
 	statusNotExecutable = 126
 	statusNotFound      = 127
 )
+
+// ErrReplaced says that a path has ceased to lead to the directory that is meant.
+var ErrReplaced = errors.New("another directory has taken its place meanwhile")
+
+const shell = "/bin/sh"
 
 // commandError is a failure of the command itself to start.
 type commandError struct{ error }
@@ -58,26 +82,35 @@ func StatusOf(err error) int {
 // Start starts the command as a child, which is killed if the calling goroutine ends. That goroutine keeps
 // its thread, and may itself see the binds from then on.
 //
-// It also returns the namespace's table of mounts, in the form of /proc/PID/mountinfo. That is nil if a
-// helper has failed, in which case the child says why and exits with StatusFailed.
-func Start(plan Plan) (pid int, mounts *os.File, err error) {
+// The thread calls afterWalks once it has walked the last of the plan's paths, and before the command is looked for.
+// If the caller cannot map all its groups in a user namespace, mapGroups is asked to. It takes a pidfd, and reports success.
+func Start(plan Plan, afterWalks func() error, mapGroups func(pidfd int) bool) (started Started, err error) {
 	runtime.LockOSThread()
-	if err := unix.Unshare(unix.CLONE_NEWNS); errors.Is(err, unix.EPERM) {
-		return startHelper(plan)
-	} else if err != nil {
-		return 0, nil, forbidden(err)
+	err = unix.Unshare(unix.CLONE_NEWNS)
+	needsUserNamespace := errors.Is(err, unix.EPERM)
+	if err != nil && !needsUserNamespace {
+		return started, forbidden(err)
+	} else if needsUserNamespace || plan.Duties != listener.None {
+		if err := afterWalks(); err != nil {
+			return started, err
+		} else if needsUserNamespace {
+			return startHelper(order{Plan: plan, InUserNamespace: true, Bounding: boundingSet()}, mapGroups)
+		}
+		return startHelper(order{Plan: plan}, nil)
 	}
-	if mounts, err = plan.arrange(); err != nil {
-		return 0, nil, err
+	if started.Mounts, err = plan.arrange(); err != nil {
+		return started, err
+	} else if err := afterWalks(); err != nil {
+		return Started{}, errors.Join(err, started.Mounts.Close())
 	}
-	err = plan.launch(func(program string) (err error) {
-		pid, err = syscall.ForkExec(program, plan.Command, childAttributes())
+	err = plan.launch(func(program string, args []string) (err error) {
+		started.ID, err = syscall.ForkExec(program, args, childAttributes())
 		return err
 	})
 	if err != nil {
-		return 0, nil, errors.Join(err, mounts.Close())
+		return Started{}, errors.Join(err, started.Mounts.Close())
 	}
-	return pid, mounts, nil
+	return started, nil
 }
 
 func childAttributes() *syscall.ProcAttr {
@@ -99,13 +132,15 @@ func (p Plan) arrange() (*os.File, error) {
 		return nil, forbidden(err)
 	}
 	copies := make([]int, len(p.Binds))
-	for i, b := range p.Binds {
-		flags := uint(unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC)
-		if b.Recursive {
-			flags |= unix.AT_RECURSIVE
+	parents := map[string]int{}
+	defer func() {
+		for _, parent := range parents {
+			_ = unix.Close(parent)
 		}
+	}()
+	for i, b := range p.Binds {
 		var err error
-		if copies[i], err = unix.OpenTree(unix.AT_FDCWD, b.Source, flags); errors.Is(err, unix.EPERM) {
+		if copies[i], err = b.copySource(parents); errors.Is(err, unix.EPERM) {
 			return nil, forbidden(err)
 		} else if err != nil {
 			return nil, fmt.Errorf("cannot bind %q: %w", b.Target, err)
@@ -118,6 +153,12 @@ func (p Plan) arrange() (*os.File, error) {
 		}
 		if err := unix.MoveMount(copies[i], "", unix.AT_FDCWD, b.Target, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
 			return nil, fmt.Errorf("cannot mount on %q: %w", b.Target, err)
+		}
+		if b.Flags == 0 {
+			continue
+		}
+		if err := unix.Mount("", b.Target, "", unix.MS_REMOUNT|unix.MS_BIND|b.Flags, ""); err != nil {
+			return nil, fmt.Errorf("cannot set the flags of the mount on %q: %w", b.Target, err)
 		}
 	}
 	if p.Dir != "" {
@@ -133,11 +174,40 @@ func (p Plan) arrange() (*os.File, error) {
 	return os.NewFile(uintptr(table), "mountinfo"), nil
 }
 
+// copySource returns a mount that is not attached. Each walk may cost a round trip, so it keeps the directories open in which it finds plain sources.
+func (b Bind) copySource(parents map[string]int) (copied int, err error) {
+	const flags = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC
+	if b.Recursive {
+		copied, err = unix.OpenTree(unix.AT_FDCWD, b.Source, flags|unix.AT_RECURSIVE)
+	} else {
+		dir, name := path.Split(b.Source)
+		parent, isOpen := parents[dir]
+		if !isOpen {
+			if parent, err = unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err != nil {
+				return 0, err
+			}
+			parents[dir] = parent
+		}
+		copied, err = unix.OpenTree(parent, name, flags)
+	}
+	if err != nil || b.Inode == 0 {
+		return copied, err
+	}
+	var stat unix.Statx_t
+	if err = unix.Statx(copied, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat); err != nil || stat.Ino != b.Inode {
+		return 0, errors.Join(cmp.Or(err, ErrReplaced), unix.Close(copied))
+	}
+	return copied, nil
+}
+
 // launch finds the command's program among what the command will see, and gives it to start.
-func (p Plan) launch(start func(program string) error) error {
+func (p Plan) launch(start func(program string, args []string) error) error {
 	program, err := exec.LookPath(p.Command[0])
 	if err == nil || errors.Is(err, exec.ErrDot) { // The user's PATH counts as it does for a shell.
-		err = start(program)
+		err = start(program, p.Command)
+		if errors.Is(err, unix.ENOEXEC) { // It is a script without "#!", which execvp(3) too gives to the shell.
+			err = start(shell, append([]string{shell, "--", program}, p.Command[1:]...))
+		}
 	} else {
 		err = errors.Unwrap(err)
 	}

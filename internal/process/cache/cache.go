@@ -5,7 +5,10 @@ package cache
 
 import (
 	"container/list"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // entryCost stands for the bookkeeping, so that tiny files are bounded too.
@@ -17,9 +20,10 @@ type Piece[K comparable, V any] struct {
 	Done chan struct{} // Closed once Data or Err is set.
 	Data V
 	Err  error
+	Note atomic.Value // For the cache's user.
 
 	cost  int64
-	place *list.Element // Nil while it is on its way.
+	place *list.Element // Nil while it is on its way, and once it has been dropped.
 }
 
 // Cache is safe for concurrent use.
@@ -112,10 +116,30 @@ func (c *Cache[K, V]) Clear() {
 
 func (c *Cache[K, V]) shrinkTo(limit int64) {
 	for c.bytes > limit {
-		oldest := c.recent.Remove(c.recent.Back()).(*Piece[K, V])
-		delete(c.pieces, oldest.Key)
-		c.bytes -= oldest.cost
+		c.drop(c.recent.Back().Value.(*Piece[K, V]))
 	}
+}
+
+func (c *Cache[K, V]) drop(piece *Piece[K, V]) {
+	c.recent.Remove(piece.place)
+	delete(c.pieces, piece.Key)
+	c.bytes, piece.place = c.bytes-piece.cost, nil
+}
+
+// Drop takes a piece out, if it is here.
+func (c *Cache[K, V]) Drop(piece *Piece[K, V]) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if piece.place != nil {
+		c.drop(piece)
+	}
+}
+
+// Pieces returns all that are here or on their way.
+func (c *Cache[K, V]) Pieces() []*Piece[K, V] {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.AppendSeq(make([]*Piece[K, V], 0, len(c.pieces)), maps.Values(c.pieces))
 }
 
 // Bytes returns how much is cached.

@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,20 @@ type fullCache struct{ atomic.Int64 }
 
 func (c *fullCache) CachedBytes() int64        { return c.Load() }
 func (c *fullCache) SetCacheBytes(limit int64) { c.Store(limit) }
+
+// SweepCache finds half of it dead.
+func (c *fullCache) SweepCache(context.Context) { c.Store(c.Load() / 2) }
+
+func TestOnlyACacheThatHasGrownIsSwept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache fullCache
+		cache.Store(800)
+		go sweepCache(t.Context(), &cache, 100)
+		if time.Sleep(10 * sweepEvery); cache.Load() != 100 {
+			t.Errorf("the cache has %d bytes, want 100", cache.Load())
+		}
+	})
+}
 
 func TestACacheGivesWayToARenderAndGrowsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package tuning fits Go's runtime and the C allocator to a node's process: how many
-// processors it uses, how much garbage it gathers, how large its cache grows, and how many arenas malloc has.
+// processors it uses, how much garbage it gathers, how large its cache grows, how many arenas malloc has, and how many descriptors fit.
 // A node is as correct without any of it, and nothing here is stored.
 package tuning
 
@@ -14,18 +14,18 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// heapSlack is how much garbage a process may gather, within its GarbageLimits.
+// heapSlack is how much garbage a mount may gather.
 const heapSlack = 24 << 20
 
-// GarbageLimits bound the garbage, in percent of the live heap.
-type GarbageLimits struct{ least, most uint64 }
+// GarbageLimits aim at so many bytes of garbage, within two bounds in percent of the live heap.
+type GarbageLimits struct{ slack, least, most uint64 }
 
 var (
 	// MountGarbage falls low, since by default the heap grows to twice what is live, which
 	// would double a mount's caches. They hold no pointers, so collecting costs little.
-	MountGarbage = GarbageLimits{15, 600}
+	MountGarbage = GarbageLimits{heapSlack, 15, 600}
 	// MetaGarbage is high, since a heap so small would be collected many times a second.
-	MetaGarbage = GarbageLimits{100, 600}
+	MetaGarbage = GarbageLimits{96 << 20, 100, 600}
 )
 
 // SteerGarbage steers the collector until stop is called, unless GOGC is set.
@@ -48,7 +48,7 @@ func (limits GarbageLimits) steer(ctx context.Context) {
 		if live[0].Value.Uint64() == 0 {
 			continue
 		}
-		next := min(max(100*heapSlack/live[0].Value.Uint64(), limits.least), limits.most)
+		next := min(max(100*limits.slack/live[0].Value.Uint64(), limits.least), limits.most)
 		if next != percent {
 			percent = next
 			debug.SetGCPercent(int(percent))

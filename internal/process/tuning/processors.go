@@ -16,7 +16,7 @@ import (
 const (
 	StoreProcessors = 2 // a flush or the collector,
 	MetaProcessors  = 3 // both,
-	MountProcessors = 2 // a system call that waits in the kernel.
+	MountProcessors = 4 // two workers that poll the device, and a system call that waits in the kernel.
 )
 
 const (

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Path returns the working directory's path, which has no symbolic links.
@@ -35,12 +37,21 @@ func Check(path string) error {
 
 // Resolve returns an existing file's absolute path, with no symbolic links.
 func Resolve(path string) (string, error) {
-	path, err := filepath.EvalSymlinks(path)
+	path, err := withoutLinks(path)
 	if err != nil || filepath.IsAbs(path) {
 		return path, err
 	}
 	dir, err := Path()
 	return filepath.Join(dir, path), err
+}
+
+// withoutLinks is filepath.EvalSymlinks. That makes a call for each step, which may take a round trip, so it is not the first try.
+func withoutLinks(path string) (string, error) {
+	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return filepath.EvalSymlinks(path)
+	}
+	return filepath.Clean(path), unix.Close(fd)
 }
 
 // Abs is filepath.Abs, unless that leads elsewhere than the path does, as when .. follows a symbolic link. The file need not exist.

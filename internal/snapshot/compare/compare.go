@@ -233,7 +233,7 @@ func (c *Comparison) Altered(ino uint64) bool {
 
 func sameAttributes(a, b *pb.Inode) bool {
 	return SameAccess(a, b) && a.Size == b.Size && a.Mtime == b.Mtime && a.Atime == b.Atime &&
-		a.Rdev == b.Rdev && string(a.Target) == string(b.Target)
+		a.Rdev == b.Rdev && string(a.Target) == string(b.Target) && equal(a.Stamp, b.Stamp) && equal(a.Acceptance, b.Acceptance)
 }
 
 // SameAccess reports whether two inodes, which may be nil, have the same owners, rights and extended attributes.

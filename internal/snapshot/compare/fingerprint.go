@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -17,16 +16,8 @@ const FingerprintSize = sha256.Size
 
 // Fingerprint sums up all that a rollback to the old tree would take back. Two comparisons with
 // one old tree have the same fingerprint only if their new trees differ from it in the same
-// names, and those lead to the same contents. Leases do not count, nor, below level 3, the times of directories.
-func (c *Comparison) Fingerprint(ctx context.Context, at level.Level) ([]byte, error) {
-	timeless, whole, err := c.fingerprints(ctx)
-	if at < level.Three {
-		return timeless, err
-	}
-	return whole, err
-}
-
-func (c *Comparison) fingerprints(ctx context.Context) (timeless, whole []byte, _ error) {
+// names, and those lead to the same contents. Leases do not count.
+func (c *Comparison) Fingerprint(ctx context.Context) ([]byte, error) {
 	sum, times := sha256.New(), sha256.New()
 	err := c.Gone(ctx, func(e Edge) error {
 		describe(sum, "gone", e, nil)
@@ -55,18 +46,17 @@ func (c *Comparison) fingerprints(ctx context.Context) (timeless, whole []byte, 
 			fmt.Fprintln(times, dir, pair.Now.GetMtime())
 		}
 	}
-	timeless = sum.Sum(nil)
-	times.Write(timeless)
-	return timeless, times.Sum(nil), err
+	times.Write(sum.Sum(nil))
+	return times.Sum(nil), err
 }
 
-// Expect fails with wire.ErrChanged unless the comparison has a fingerprint, of any level, or that is empty.
+// Expect fails with wire.ErrChanged unless the comparison has a fingerprint, or that is empty.
 func (c *Comparison) Expect(ctx context.Context, expected []byte) error {
 	if len(expected) == 0 {
 		return nil
 	}
-	timeless, whole, err := c.fingerprints(ctx)
-	if err == nil && !bytes.Equal(timeless, expected) && !bytes.Equal(whole, expected) {
+	actual, err := c.Fingerprint(ctx)
+	if err == nil && !bytes.Equal(actual, expected) {
 		return wire.ErrChanged
 	}
 	return err

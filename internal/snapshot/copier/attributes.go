@@ -193,6 +193,7 @@ func (n *node) xattrs() (map[string][]byte, error) {
 		return nil, err
 	}
 	values := map[string][]byte{}
+	maps.Copy(values, n.inherited)
 	for name := range strings.SplitSeq(string(list), "\x00") {
 		if name == "" || name == selinuxLabel {
 			continue

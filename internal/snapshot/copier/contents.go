@@ -59,11 +59,10 @@ func (w *walk) patchFile(ctx context.Context, e *entry, stale []Extent) (patched
 	if err != nil {
 		return false, nil //nolint:nilerr // The caller replaces the file.
 	}
-	if err := w.fill(ctx, e, e.name, &node{file, e.old.stat}, stale); err != nil {
+	if err := w.fill(ctx, e, e.name, &node{file: file, stat: e.old.stat}, stale); err != nil {
 		return false, err
 	}
 	w.copied.Add(1)
-	e.written = true
 	return true, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -43,11 +44,20 @@ type Options struct {
 	MayRemove func(path string) bool
 	// Keeper, if set, is the top of an earlier state of the destination. Only what that has too is removed.
 	Keeper string
+	// TakeSnapshot, if set, is called for each file system of the destination, before the first thing there is removed,
+	// replaced or given other attributes. That is then done only to what the snapshot has. Only Copy heeds it.
+	TakeSnapshot TakeSnapshot
+	// WasEmpty says that the destination had no names and no extended attributes, so its own attributes need not be kept.
+	WasEmpty bool
+	// DryRun keeps Open from making and locking the destination. Only Preview may follow.
+	DryRun bool
 	// SetAside, if set, gives a place outside the destination for the directories that their snapshots keep from being removed.
 	SetAside func() (dir string, _ error)
 	// Nearby has, by path, the files whose bytes are cheaper to read from another tree than from
 	// the source. It gives the top of that tree, which must have the same bytes at the same path.
 	Nearby map[string]string
+	// Inherited has extended attributes that apply to the source from above it. The destination gets them as its own.
+	Inherited map[string][]byte
 	// NoReadAhead has the flags of open(2) that keep the source from reading ahead, if there are any.
 	NoReadAhead int
 	// SourceMarks and DestinationMarks are nil for a file system that does not know which files are unfinished.
@@ -104,11 +114,12 @@ type Counts struct {
 type Copier struct {
 	Options
 	source, destination *node
-	locked              *node // The destination as it was opened first, if EnterBy has opened it again.
 
 	slots chan struct{} // Holds a token for each file that is being worked on.
 	large chan struct{} // And this for each large one that is being written.
 	links links
+
+	undoPoints sync.Map // By path.
 
 	checked, copied, renamed, removed, extra, bytes, reused, failed, notKept, setAside atomic.Int64
 }
@@ -134,16 +145,19 @@ func Open(source, destination string, options Options) (*Copier, error) {
 	if c.source, err = openTop(source, unix.O_RDONLY); err != nil {
 		return nil, err
 	}
-	if c.destination, err = openDestination(source, destination, options.VolumeOf); err != nil {
+	if c.destination, err = openDestination(source, destination, options); err != nil {
 		c.source.close()
 		return nil, err
 	}
 	return c, nil
 }
 
-func openDestination(source, destination string, volumeOf VolumeOf) (*node, error) {
-	if err := CheckApart(source, destination, volumeOf); err != nil {
+func openDestination(source, destination string, options Options) (*node, error) {
+	if err := CheckApart(source, destination, options.VolumeOf); err != nil {
 		return nil, err
+	}
+	if options.DryRun {
+		return openForPreview(destination)
 	}
 	if err := os.Mkdir(destination, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
@@ -160,20 +174,10 @@ func openDestination(source, destination string, volumeOf VolumeOf) (*node, erro
 	return top, nil
 }
 
-// EnterBy makes all changes go by another path to the same destination. It may be called once, before anything is copied.
-func (c *Copier) EnterBy(path string) error {
-	top, err := openTop(path, unix.O_RDONLY)
-	if err == nil {
-		c.locked, c.destination = c.destination, top
-	}
-	return err
-}
-
 // Close releases the two directories.
 func (c *Copier) Close() {
 	c.source.close()
 	c.destination.close()
-	c.locked.close()
 }
 
 // Copy compares the two trees whole, and mends every difference. It fails only if it is

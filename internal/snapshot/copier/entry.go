@@ -106,6 +106,11 @@ func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 	} else if !same || err != nil {
 		return false, err
 	}
+	if w.TakeSnapshot != nil && !e.looksSame() {
+		if err := w.allowLoss(e.dir, e.path); err != nil {
+			return false, err
+		}
+	}
 	return true, w.keepAttributes(e.path, e.source, e.old)
 }
 
@@ -157,13 +162,13 @@ func mayGiveToGroup(gid uint32) bool {
 	return err != nil || mayChown() || slices.Contains(append(groups, os.Getegid()), int(gid))
 }
 
-func (w *walk) sameContents(ctx context.Context, e *entry) (bool, error) {
+func (c *Copier) sameContents(ctx context.Context, e *entry) (bool, error) {
 	switch ours, theirs := &e.source.stat, &e.old.stat; e.source.kind() {
 	case unix.S_IFREG:
 		if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim {
 			return false, nil
 		}
-		if w.Suspect == nil || !w.Suspect(e.path) {
+		if c.Suspect == nil || !c.Suspect(e.path) {
 			return true, nil
 		}
 		return sameBytes(ctx, e.source, e.old)
@@ -184,6 +189,9 @@ func (w *walk) replace(e *entry, create func(name string) error) error {
 		name = temporaryName()
 	}
 	err := create(name)
+	if err == nil && name != e.name {
+		err = w.allowLoss(e.dir, e.path)
+	}
 	if err == nil && name != e.name {
 		err = retry(func() error { return unix.Renameat(e.dir.fd(), name, e.dir.fd(), e.name) })
 	}

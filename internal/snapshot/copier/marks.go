@@ -15,8 +15,11 @@ type Marks interface {
 	SetUnfinished(dir, name string, unfinished bool) error
 	// KeepHistory gives the copies in a directory what their originals, in another that has Marks,
 	// know of being written again. Without that, half a second take would pass for a first.
-	// The function tells which of them have just been written. If exact, they have no past but their originals'.
-	KeepHistory(source, destination string, written func(name string) bool, exact bool) error
+	// If exact, they have no past but their originals'.
+	KeepHistory(source, destination string, exact bool) error
+	// KeepProvenance gives them what their originals know of the takes that have written and accepted them.
+	// The function tells which of them have just been written.
+	KeepProvenance(source, destination string, written func(name string) bool) error
 }
 
 const (
@@ -62,9 +65,12 @@ func (c *Copier) keepHistory(ctx context.Context, dir *directory, exact bool) {
 	if c.SourceMarks == nil || c.DestinationMarks == nil || ctx.Err() != nil {
 		return
 	}
+	if err := c.DestinationMarks.KeepHistory(dir.source.path(), dir.destination.path(), exact); err != nil {
+		c.lose(dir.path, "record of rewrites", err)
+	}
 	written := func(name string) bool { was, _ := dir.written.Load(name); return was == true }
-	if err := c.DestinationMarks.KeepHistory(dir.source.path(), dir.destination.path(), written, exact); err != nil {
-		c.lose(dir.path, "counts of rewrites", err)
+	if err := c.DestinationMarks.KeepProvenance(dir.source.path(), dir.destination.path(), written); err != nil {
+		c.lose(dir.path, "records of takes", err)
 	}
 }
 

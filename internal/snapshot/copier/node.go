@@ -14,6 +14,8 @@ import (
 type node struct {
 	file *os.File
 	stat unix.Stat_t
+	// inherited has extended attributes that count as its own, unless it has one of the same name.
+	inherited map[string][]byte
 }
 
 // identity is shared by the hard links of a file.
@@ -73,7 +75,7 @@ func (n *node) create(name string, mode uint32) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &node{file, unix.Stat_t{Mode: unix.S_IFREG | mode}}, nil
+	return &node{file: file, stat: unix.Stat_t{Mode: unix.S_IFREG | mode}}, nil
 }
 
 // find is child for a path of any number of names.

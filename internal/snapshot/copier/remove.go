@@ -6,21 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-var (
-	errMountPoint = errors.New("another file system is mounted here, and is not removed")
-	errNotKept    = errors.New("it was added or changed at the destination, and is not removed")
-)
+var errMountPoint = errors.New("another file system is mounted here, and is not removed")
 
 // remove removes a path of the destination, which is in the given directory, with all that is below it.
 func (c *Copier) remove(ctx context.Context, dir *node, p string) error {
 	if err := cmp.Or(ctx.Err(), c.checkKept(dir, p)); err != nil {
+		return err
+	}
+	if err := c.allowLoss(dir, p); err != nil {
 		return err
 	}
 	name := path.Base(p)
@@ -87,32 +85,4 @@ func (c *Copier) empty(ctx context.Context, parent *node, p string) error {
 		}
 	}
 	return cmp.Or(removing.Wait(), err)
-}
-
-// checkKept refuses a path that Options.Keeper lacks, or has in another state.
-func (c *Copier) checkKept(dir *node, p string) error {
-	if c.Keeper == "" || slices.ContainsFunc(strings.Split(p, "/"), isTemporary) {
-		return nil
-	}
-	present, err := dir.child(path.Base(p))
-	if err != nil {
-		return err
-	}
-	defer present.close()
-	top, err := openTop(c.Keeper, unix.O_PATH)
-	if err != nil {
-		return err
-	}
-	defer top.close()
-	kept, err := top.find(p)
-	if errors.Is(err, unix.ENOENT) {
-		return errNotKept
-	} else if err != nil {
-		return err
-	}
-	defer kept.close()
-	if kept.kind() != present.kind() || !kept.isDir() && (kept.stat.Size != present.stat.Size || kept.stat.Mtim != present.stat.Mtim) {
-		return errNotKept
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package copier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -38,6 +39,8 @@ type directory struct {
 	source, destination *node
 	// made says that this run has made the destination, which no other user can enter until it is finished.
 	made bool
+	// hadOtherRights is set only if the destination's attributes are to be kept in a snapshot.
+	hadOtherRights bool
 	// unfinished has the source's names that have a mark, and marked has the destination's.
 	unfinished, marked map[string]bool
 	written            sync.Map // By name, entry.written.
@@ -96,7 +99,7 @@ func (w *walk) leave(ctx context.Context, dir *directory) {
 			return
 		}
 		if dir.destination != nil && ctx.Err() == nil {
-			w.fail(dir.path, w.keepAttributes(dir.path, dir.source, dir.destination))
+			w.fail(dir.path, w.finishDir(dir))
 		}
 		dir.source.close()
 		dir.destination.close()
@@ -107,6 +110,16 @@ func (w *walk) leave(ctx context.Context, dir *directory) {
 	w.wake.Broadcast()
 }
 
+// finishDir gives a directory its attributes.
+func (w *walk) finishDir(dir *directory) error {
+	if dir.hadOtherRights {
+		if err := w.allowLoss(cmp.Or(dir.parent, dir).destination, dir.path); err != nil {
+			return err
+		}
+	}
+	return w.keepAttributes(dir.path, dir.source, dir.destination)
+}
+
 // enter opens both directories, and makes the second if need be.
 func (w *walk) enter(dir *directory) (err error) {
 	from, to, name := w.source, w.destination, path.Base(dir.path)
@@ -115,6 +128,9 @@ func (w *walk) enter(dir *directory) (err error) {
 	}
 	if dir.source, err = from.open(name, unix.O_PATH|unix.O_DIRECTORY, 0); err != nil {
 		return err
+	}
+	if dir.parent == nil {
+		dir.source.inherited = w.Inherited
 	}
 	if err := w.VolumeOf.keepOut(dir.source, w.destination); err != nil {
 		return err
@@ -136,6 +152,8 @@ func (w *walk) enter(dir *directory) (err error) {
 		dir.destination = nil // It must not get the attributes either.
 		return err
 	}
+	w.noteTop(dir)
+	dir.hadOtherRights = w.TakeSnapshot != nil && !dir.made && !w.WasEmpty && !hasSameRights(dir.source, dir.destination)
 	return dir.destination.unlock()
 }
 

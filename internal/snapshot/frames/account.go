@@ -67,6 +67,9 @@ func (s *survey) noteSkipped(d *directory) {
 				s.report.noteUnchecked(path.Join(d.path, shape), "it may be a pass, and no temporary files", false)
 			}
 		}
+		if entry.Name == TakesDir && entry.isDir() {
+			s.report.Shots = append(s.report.Shots, d.path)
+		}
 		if p := path.Join(d.path, entry.Name); entry.isDir() {
 			s.leaveOut(p+"/", entry.why)
 		} else {
@@ -100,7 +103,7 @@ func (s *survey) noteHidden(d *directory) {
 
 // noteOthers finds the faults of the files that are in no sequence of their directory.
 func (s *survey) noteOthers(others []*member) error {
-	if err := s.read(s.tree, slices.DeleteFunc(slices.Clone(others), func(m *member) bool { return !m.kind.isRendered() })); err != nil {
+	if err := s.read(slices.DeleteFunc(slices.Clone(others), func(m *member) bool { return !m.kind.isRendered() })); err != nil {
 		return err
 	}
 	for _, m := range others {
@@ -155,6 +158,8 @@ func (s *survey) accountForFile(m *member) {
 	switch {
 	case !m.kind.isRendered():
 		s.leaveOut(m.path, asOther)
+	case m.Abandoned:
+		bad(isAbandoned)
 	case m.Writing:
 		bad(isOpen)
 	case m.isEmpty():

@@ -31,10 +31,10 @@ func (m *member) isCheckable() bool {
 }
 
 // read fills in the contents of the files that have no other fault.
-func (s *survey) read(tree Tree, files []*member) error {
+func (s *survey) read(files []*member) error {
 	files = slices.DeleteFunc(slices.Clone(files), func(m *member) bool { return s.NamesOnly || m.wasRead || !m.seemsFinished() })
 	return s.forEach(files, func(m *member) error {
-		err := tree.Read(m.path, m.check)
+		err := s.tree.Read(m.path, m.check)
 		m.damaged, m.strange = errors.Is(err, images.ErrDamaged), errors.Is(err, images.ErrUnknownFormat)
 		if m.wasRead = err == nil || m.damaged || m.strange; m.wasRead {
 			return nil

@@ -36,8 +36,8 @@ func (s *survey) findEmptied() error {
 		was, err := s.lastSubstantial(lasting, p.wanted)
 		if err != nil {
 			return err
-		} else if was != nil || len(lasting) < len(p.takes) {
-			for _, m := range p.takes[len(p.takes)-1].files {
+		} else if was != nil || len(lasting) < len(p.states) {
+			for _, m := range p.states[len(p.states)-1].files {
 				markUpwards(s.explained, path.Dir(m.path))
 			}
 		}
@@ -54,17 +54,17 @@ func (s *survey) findEmptied() error {
 	return nil
 }
 
-// lastSubstantial returns the last take that was complete, or had most of its frames in whatever state. So
+// lastSubstantial returns the last state that was complete, or had most of its frames in whatever condition. So
 // to clear out a pass that had nearly finished makes no shot safe, and to remove a few test frames does no harm.
-func (s *survey) lastSubstantial(takes []take, wanted *Set) (*take, error) {
-	for i := range slices.Backward(takes) {
-		if wanted != nil && 2*int64(len(takes[i].frames)) > wanted.runs.count() {
-			return &takes[i], nil
-		} else if !takes[i].files[0].kind.isRendered() { // A few may have been temporary files.
+func (s *survey) lastSubstantial(states []state, wanted *Set) (*state, error) {
+	for i := range slices.Backward(states) {
+		if wanted != nil && 2*int64(len(states[i].frames)) > wanted.runs.count() {
+			return &states[i], nil
+		} else if !states[i].files[0].kind.isRendered() { // A few may have been temporary files.
 			continue
 		}
-		if complete, err := s.wasComplete(takes[i], wanted); complete || err != nil {
-			return &takes[i], err
+		if complete, err := s.wasComplete(states[i], wanted); complete || err != nil {
+			return &states[i], err
 		}
 	}
 	return nil, nil
@@ -90,22 +90,22 @@ func (s *survey) heirs() map[*pass]int {
 	return frames
 }
 
-// withoutRolledBack returns the takes of a pass that has gone, but for those that rollbacks have taken
+// withoutRolledBack returns the states of a pass that has gone, but for those that rollbacks have taken
 // back. So a rollback to a snapshot in which it had been emptied already excuses nothing.
-func (s *survey) withoutRolledBack(p *pass) []take {
-	takes := p.takes
-	for len(takes) > 0 {
-		target := s.removingRollback(p, takes[len(takes)-1])
+func (s *survey) withoutRolledBack(p *pass) []state {
+	states := p.states
+	for len(states) > 0 {
+		target := s.removingRollback(p, states[len(states)-1])
 		if target == 0 {
 			break
 		}
-		takes = slices.DeleteFunc(slices.Clone(takes[:len(takes)-1]), func(t take) bool { return t.snapshot.Sequence > target })
+		states = slices.DeleteFunc(slices.Clone(states[:len(states)-1]), func(t state) bool { return t.snapshot.Sequence > target })
 	}
-	return takes
+	return states
 }
 
-// removingRollback returns the snapshot to which a rollback went that removed a take, or 0.
-func (s *survey) removingRollback(p *pass, last take) (target uint64) {
+// removingRollback returns the snapshot to which a rollback went that removed a state, or 0.
+func (s *survey) removingRollback(p *pass, last state) (target uint64) {
 	has := func(sequence uint64) bool { return p.at(sequence).files != nil }
 	for sequence, later := range s.snapshots {
 		if sequence > last.until.Sequence && has(later.RolledBackTo) {
@@ -125,8 +125,8 @@ func (s *survey) removingRollback(p *pass, last take) (target uint64) {
 	return target
 }
 
-// liesIn reports whether a take is known to have lain in the directory with an inode.
-func (s *survey) liesIn(t take, ino uint64) bool {
+// liesIn reports whether a state is known to have lain in the directory with an inode.
+func (s *survey) liesIn(t state, ino uint64) bool {
 	for dir := path.Dir(t.files[0].path); ; dir = path.Dir(dir) {
 		below := dir == "." || strings.HasPrefix(t.files[len(t.files)-1].path, dir+"/")
 		then := s.dirs[dir].past.at(t.until.Sequence)

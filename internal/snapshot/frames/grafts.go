@@ -15,7 +15,7 @@ import (
 // the directories that had its path, and were removed from there.
 
 // errWithheld says why a snapshot that is client.Snapshot.Withheld leaves a directory unchecked.
-var errWithheld = errors.New("an earlier snapshot has it outside this credential's subtrees or in a closed directory, so a second take or a lost pass may not show")
+var errWithheld = errors.New("an earlier snapshot may have it outside this credential's subtrees or in a closed directory, so a frame that was written again or a lost pass may not show")
 
 // holder is an earlier snapshot that has a directory, though not in its present parent.
 type holder struct {
@@ -73,7 +73,7 @@ func (s *survey) tracePast(dirs []*directory) error {
 			return nil
 		}
 		if slices.ContainsFunc(arrivals, (*directory).displacesAnother) { // Its past is about to hide that one's.
-			if err := s.compareTakes(); err != nil {
+			if err := s.compareStates(); err != nil {
 				return err
 			}
 		}
@@ -174,7 +174,7 @@ func (s *survey) forgetTraces(dirs []*directory) {
 	}
 }
 
-// grafted is an earlier snapshot by the survey's paths. A survey only lists and reads it, and asks for its rules.
+// grafted is an earlier snapshot by the survey's paths. A survey only lists it, and asks for its rules.
 type grafted struct {
 	Tree
 	at map[string]Tree // By the directory at which each starts.
@@ -195,11 +195,6 @@ func (g grafted) find(p string) (Tree, string) {
 func (g grafted) List(dir, after string) (Page, error) {
 	tree, dir := g.find(dir)
 	return tree.List(dir, after)
-}
-
-func (g grafted) Read(p string, use func(File) error) error {
-	tree, dir := g.find(path.Dir(p))
-	return tree.Read(path.Join(dir, path.Base(p)), use)
 }
 
 func (g grafted) Attribute(dir, name string) (string, error) {

@@ -72,7 +72,7 @@ func (s *survey) excuse(snapshot Snapshot, dir string, err error) error {
 	case errors.Is(err, syscall.EACCES):
 		if !s.denied[dir] {
 			s.denied[dir] = true
-			s.noteUnvouched(dir, s.Trust.match(dir), fmt.Sprintf("you may not read it in snapshot %q, so a second take or a lost pass may not show", snapshot.Name), true)
+			s.noteUnvouched(dir, s.Trust.match(dir), fmt.Sprintf("you may not read it in snapshot %q, so a frame that was written again or a lost pass may not show", snapshot.Name), true)
 		}
 		return nil
 	}

@@ -76,8 +76,8 @@ func cutExtension(name string) (stem, extension string) {
 	return name[:dot], strings.ToLower(name[dot+1:])
 }
 
-// NeverCounts reports whether the verdict is the same whatever state a file with that name is in.
-func NeverCounts(name string) bool { return typeOf(name).kind == aside }
+// MayCount reports whether a verdict can depend on the state of a file with that name, as it cannot on that of a log.
+func MayCount(name string) bool { return typeOf(name).kind != aside }
 
 // IsRendered reports whether a name is that of a picture or a cache, or a temporary name for one.
 func IsRendered(name string) bool { return typeOf(name).kind.isRendered() || finalName(name) != "" }

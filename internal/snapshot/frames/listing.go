@@ -12,13 +12,14 @@ var holdingDirs = []string{".~tmp~", ".rsync-partial"}
 
 // listing is one directory at one time, sorted into what a survey tells apart.
 type listing struct {
-	self      Entry
-	entries   []Entry // All of them, by name.
-	subdirs   []Entry // Those that are neither hidden nor ignored.
-	sequences []sequence
-	others    []*member
-	skipped   []skipped // Each entry that is none of those three.
-	open      []string  // The hidden and temporary files that are being written.
+	self        Entry
+	entries     []Entry // All of them, by name.
+	subdirs     []Entry // Those that are neither hidden nor ignored.
+	sequences   []sequence
+	others      []*member
+	skipped     []skipped // Each entry that is none of those three.
+	open        []string  // The hidden and temporary files that are being written.
+	hasDeclared bool      // Some entries are left to takes. They are in none of the lists.
 }
 
 // skipped is an entry that is left out, and why.
@@ -66,7 +67,7 @@ func (l *listing) classify(dir string, r rules, held []Entry) {
 	var files []*member
 	pending, named := held, map[string]bool{}
 	add := func(entry Entry, isPending bool) {
-		if !named[entry.Name] && !r.ignore.match(path.Join(dir, entry.Name)) {
+		if !named[entry.Name] && !r.ignore.match(path.Join(dir, entry.Name)) && !r.isDeclared(path.Join(dir, entry.Name)) {
 			files, named[entry.Name] = append(files, newMember(dir, entry, isPending)), true
 		}
 	}
@@ -75,6 +76,9 @@ func (l *listing) classify(dir string, r rules, held []Entry) {
 		switch {
 		case r.ignore.match(p):
 			l.skipped = append(l.skipped, skipped{entry, asIgnored})
+			continue
+		case !entry.isDir() && r.isDeclared(p), final != "" && r.isDeclared(path.Join(dir, final)):
+			l.hasDeclared = true
 			continue
 		case entry.isDir() && !hidden:
 			l.subdirs = append(l.subdirs, entry)

@@ -46,7 +46,7 @@ func named(format string, first, count int) (paths []string) {
 }
 
 // Each pass lies beside a complete one, so that one that is overlooked makes the shot safe.
-func TestAPassOfAnyProgramIsSafeOnlyWithAllItsFrames(t *testing.T) {
+func TestAPassOfAnyProgramIsCompleteOnlyWithAllItsFrames(t *testing.T) {
 	for program, formats := range renderNames {
 		for format := range strings.FieldsSeq(formats) {
 			for _, first := range []int{0, 1, 8, 1001} {
@@ -57,7 +57,7 @@ func TestAPassOfAnyProgramIsSafeOnlyWithAllItsFrames(t *testing.T) {
 				}
 				for state, paths := range states {
 					got := summary(treeOf(frames, slices.Concat(paths, named("other.%04d.exr", first, 4))...), Options{NamesOnly: true, Trust: Patterns{"*"}})
-					if state == "complete" && got != "safe" || state != "complete" && !strings.HasPrefix(got, "unfinished") {
+					if state == "complete" && got != "complete" || state != "complete" && !strings.HasPrefix(got, "unfinished") {
 						t.Errorf("%s's %s, frames %s, %s: %s", program, format, frames, state, got)
 					}
 				}
@@ -66,7 +66,7 @@ func TestAPassOfAnyProgramIsSafeOnlyWithAllItsFrames(t *testing.T) {
 	}
 }
 
-func TestWhatLiesBesideAFinishedShotLeavesItSafe(t *testing.T) {
+func TestWhatLiesBesideAFinishedShotLeavesItComplete(t *testing.T) {
 	for _, beside := range []string{
 		"comp_h264.mp4 sh010_v003.1001-1004.mov sound.1001.wav",
 		"sh010_thumbnail.png", "abc010_thumb.jpg", "sh010_layout.png", "abc010_board.png", "abc_002_0005_thumbnail.jpg",
@@ -80,7 +80,7 @@ func TestWhatLiesBesideAFinishedShotLeavesItSafe(t *testing.T) {
 	} {
 		for _, frames := range []string{"1001-1004", "8-11,1001-1004"} {
 			paths := slices.Concat(strings.Fields(beside), named("beauty.%04d.exr", 1001, 4), named("beauty.%04d.exr", 8, 4))
-			if got := summary(treeOf(frames, paths...), Options{}); got != "safe" {
+			if got := summary(treeOf(frames, paths...), Options{}); got != "complete" {
 				t.Errorf("frames %s beside %s: %s", frames, beside, got)
 			}
 		}
@@ -105,9 +105,9 @@ func TestNoWordInANameExcusesAGap(t *testing.T) {
 func TestNamesThatCouldBeMisread(t *testing.T) {
 	for _, test := range []struct{ frames, paths, want string }{
 		{"1-2", "a.-001.png a.-002.png", "unfinished | a.####.png: missing 1-2"},
-		{"1-2", "a-0001.png a-0002.png", "safe"},
-		{"-2-1", "a.-002.png a.-001.png a.0000.png a.0001.png b_-0002.png b_-0001.png b_0000.png b_0001.png", "safe"},
-		{"-2-0", "a-0002.png a-0001.png a0000.png -2.png -1.png 0.png", "safe"},
+		{"1-2", "a-0001.png a-0002.png", "complete"},
+		{"-2-1", "a.-002.png a.-001.png a.0000.png a.0001.png b_-0002.png b_-0001.png b_0000.png b_0001.png", "complete"},
+		{"-2-0", "a-0002.png a-0001.png a0000.png -2.png -1.png 0.png", "complete"},
 		{"-3--1", "a.-3.png a.-1.png", "unfinished | a.##.png: missing -2"},
 		{"1-2", "light1.0001.exr light2.0001.exr", "unfinished | light1.####.exr: missing 2 | light2.####.exr: missing 2"},
 		{"1-2", "w_001.0001.exr w_002.0001.exr", "unfinished | w_001.####.exr: missing 2 | w_002.####.exr: missing 2"},
@@ -127,10 +127,10 @@ func TestNamesThatCouldBeMisread(t *testing.T) {
 		{"1-5x2", "a.1.exr a.2.exr! a.5.exr", "unfinished | a.#.exr: missing 3"},
 		{"1-3", "a.1.exr> a.2.exr a.3.exr*", "unfinished | a.#.exr: partly never written 3; different size or channels 1"},
 		{"1", "a.1.exr hero.abc+", "unfinished | hero.abc: still being written"},
-		{"1-2", "%b.##.exr %old/ %x/*.tga a.1.exr a.2.exr b.01.exr b.02.exr.tmp d/old/c.1.exr d/x/c.1.tga", "safe"},
-		{"1-2", "%[!a]* %[#]* a.1.exr a.2.exr b.1.exr #.1.exr", "safe"},
+		{"1-2", "%b.##.exr %old/ %x/*.tga a.1.exr a.2.exr b.01.exr b.02.exr.tmp d/old/c.1.exr d/x/c.1.tga", "complete"},
+		{"1-2", "%[!a]* %[#]* a.1.exr a.2.exr b.1.exr #.1.exr", "complete"},
 		{"1-2", "%[!a]* a.1.exr b.1.exr b.2.exr", "unfinished | a.#.exr: missing 2"},
-		{"1-2", "sq_0002_a.1.exr sq_0002_a.2.exr review/sq_0002_thumbnail.png", "safe"},
+		{"1-2", "sq_0002_a.1.exr sq_0002_a.2.exr review/sq_0002_thumbnail.png", "complete"},
 		{"1-2", "a.1.exr a.2.exr b_1_20270104.png", "unchecked"},
 		{"1-2", "a001L.exr a002L.exr a002R.exr", "unchecked"},
 		{"1-2", "seq_0001/a.exr seq_0002/a.exr seq_0002/b.exr", "unchecked"},

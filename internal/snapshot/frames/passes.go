@@ -16,57 +16,51 @@ var present = Snapshot{Snapshot: client.Snapshot{Sequence: math.MaxUint64}}
 // pass is all that a survey knows of the sequence with one path, now and in earlier snapshots.
 type pass struct {
 	path     string
-	wanted   *Set   // Today's range. It is nil only for one that has gone.
-	now      *take  // It is nil if the pass has gone.
-	reported int    // Its place in Report.Sequences, unless it has gone.
-	takes    []take // The earlier ones, oldest first.
+	wanted   *Set    // Today's range. It is nil only for one that has gone.
+	now      *state  // It is nil if the pass has gone.
+	reported int     // Its place in Report.Sequences, unless it has gone.
+	states   []state // The earlier ones, oldest first.
 	sources  []source
 }
 
 // source is a pass from which frames have been moved into another.
 type source struct {
 	*pass
-	takes int   // How many of its takes came before the last of those moves.
-	shift int64 // What was added to their numbers.
+	states int   // How many of its states came before the last of those moves.
+	shift  int64 // What was added to their numbers.
 	// renamed means that the one pass has become the other.
 	renamed bool
 }
 
-// compareWithThePast finds the sequences that are mixed or old, and the passes that have no frames.
+// compareWithThePast finds the frames that are old or have been written again, and the passes that have no frames.
 func (s *survey) compareWithThePast() error {
 	if !s.NamesOnly {
 		if err := s.tracePast(s.visited); err != nil {
 			return err
 		}
 	}
-	if err := s.compareTakes(); err != nil {
+	if err := s.compareStates(); err != nil {
 		return err
 	}
 	s.findEmptyDirs()
 	return nil
 }
 
-// compareTakes adds to the report what follows from the directories' histories, as they stand.
-func (s *survey) compareTakes() (err error) {
+// compareStates adds to the report what follows from the directories' histories, as they stand.
+func (s *survey) compareStates() error {
 	maps.DeleteFunc(s.passes, func(_ string, p *pass) bool { return p.now == nil })
 	for _, p := range s.passes {
-		p.takes, p.sources = nil, nil
+		p.states, p.sources = nil, nil
 	}
-	s.collectTakes()
+	s.collectStates()
 	s.findSources()
 	for _, p := range s.sortedPasses() {
 		if p.now == nil {
 			continue
 		}
 		described, earlier := &s.report.Sequences[p.reported], p.lineage()
-		if len(described.Old) == 0 {
-			described.Old = s.oldFrames(*p.now, earlier)
-		}
-		if len(described.Rewritten) == 0 && !s.NamesOnly {
-			if described.Rewritten, err = s.rewrittenFrames(*p.now, p.wanted, earlier); err != nil {
-				return err
-			}
-		}
+		described.Old = described.Old.union(s.oldFrames(*p.now, earlier))
+		described.Rewritten = described.Rewritten.union(s.writtenAgain(*p.now, earlier))
 	}
 	return s.findEmptied()
 }
@@ -108,8 +102,8 @@ func (s *survey) noteLost(parent *directory) (err error) {
 	return nil
 }
 
-// collectTakes reads each earlier snapshot by the same rules as the present.
-func (s *survey) collectTakes() {
+// collectStates reads each earlier snapshot by the same rules as the present.
+func (s *survey) collectStates() {
 	var joined []rangedSequence
 	var previous uint64
 	for _, sequence := range slices.Sorted(maps.Keys(s.snapshots)) {
@@ -120,7 +114,7 @@ func (s *survey) collectTakes() {
 				continue
 			}
 			for _, q := range then.sequences {
-				s.noteTake(rangedSequence{q, d.rules.wanted}, s.snapshots[sequence])
+				s.noteState(rangedSequence{q, d.rules.wanted}, s.snapshots[sequence])
 			}
 		}
 		if previous = sequence; changed {
@@ -135,7 +129,7 @@ func (s *survey) collectTakes() {
 			}
 		}
 		for _, q := range joined {
-			s.noteTake(q, s.snapshots[sequence])
+			s.noteState(q, s.snapshots[sequence])
 		}
 	}
 }
@@ -145,32 +139,32 @@ type rangedSequence struct {
 	wanted *Set
 }
 
-// noteTake is called in the order of the snapshots.
-func (s *survey) noteTake(q rangedSequence, snapshot Snapshot) {
+// noteState is called in the order of the snapshots.
+func (s *survey) noteState(q rangedSequence, snapshot Snapshot) {
 	p := s.passes[q.path]
 	if p == nil {
 		p = &pass{path: q.path, wanted: q.wanted}
 		s.passes[q.path] = p
 	}
-	if n := len(p.takes); n > 0 && &p.takes[n-1].files[0] == &q.files[0] { // The listing is shared.
-		p.takes[n-1].until = snapshot
+	if n := len(p.states); n > 0 && &p.states[n-1].files[0] == &q.files[0] { // The listing is shared.
+		p.states[n-1].until = snapshot
 		return
 	}
 	frames := q.within(cmp.Or(p.wanted, extent([]sequence{q.sequence})))
-	p.takes = append(p.takes, take{snapshot: snapshot, until: snapshot, frames: frames, files: q.files})
+	p.states = append(p.states, state{snapshot: snapshot, until: snapshot, frames: frames, files: q.files})
 }
 
-// at returns the take that a snapshot has, which may be empty.
-func (p *pass) at(sequence uint64) take {
-	if i := slices.IndexFunc(p.takes, func(t take) bool { return t.snapshot.Sequence <= sequence && sequence <= t.until.Sequence }); i >= 0 {
-		return p.takes[i]
+// at returns the state that a snapshot has, which may be empty.
+func (p *pass) at(sequence uint64) state {
+	if i := slices.IndexFunc(p.states, func(t state) bool { return t.snapshot.Sequence <= sequence && sequence <= t.until.Sequence }); i >= 0 {
+		return p.states[i]
 	}
-	return take{}
+	return state{}
 }
 
-// sighting is the last take of a pass that has some inode.
+// sighting is the last state of a pass that has some inode.
 type sighting struct {
-	take   int
+	state  int
 	number int64
 }
 
@@ -178,7 +172,7 @@ type sighting struct {
 func (s *survey) findSources() {
 	seen := map[uint64]map[*pass]sighting{}
 	for _, p := range s.passes {
-		for i, t := range p.takes {
+		for i, t := range p.states {
 			for ino, number := range t.inodes() {
 				if seen[ino] == nil {
 					seen[ino] = map[*pass]sighting{}
@@ -195,62 +189,62 @@ func (s *survey) findSources() {
 		}
 	}
 	for _, q := range s.passes {
-		takes := slices.Clone(q.takes)
+		states := slices.Clone(q.states)
 		if q.now != nil {
-			takes = append(takes, take{until: present, frames: q.now.frames, files: q.now.files})
+			states = append(states, state{until: present, frames: q.now.frames, files: q.now.files})
 		}
-		for _, t := range takes {
+		for _, t := range states {
 			q.sources = append(q.sources, q.sourcesOf(t, seen)...)
 		}
 		slices.SortFunc(q.sources, func(a, b source) int {
-			return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(b.takes, a.takes), cmp.Compare(a.shift, b.shift), oneIf(b.renamed)-oneIf(a.renamed))
+			return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(b.states, a.states), cmp.Compare(a.shift, b.shift), oneIf(b.renamed)-oneIf(a.renamed))
 		})
 		q.sources = slices.Compact(q.sources)
 	}
 }
 
-func (p *pass) sourcesOf(t take, seen map[uint64]map[*pass]sighting) (sources []source) {
+func (p *pass) sourcesOf(t state, seen map[uint64]map[*pass]sighting) (sources []source) {
 	found, inodes := map[source]bool{}, t.inodes()
 	for ino, number := range inodes {
 		for from, last := range seen[ino] {
-			if (from != p || number != last.number) && from.takes[last.take].until.Sequence < t.until.Sequence {
-				found[source{pass: from, takes: last.take + 1, shift: number - last.number}] = true
+			if (from != p || number != last.number) && from.states[last.state].until.Sequence < t.until.Sequence {
+				found[source{pass: from, states: last.state + 1, shift: number - last.number}] = true
 			}
 		}
 	}
 	for from := range found {
-		was := from.pass.takes[from.takes-1]
+		was := from.pass.states[from.states-1]
 		beside := p.at(was.until.Sequence).inodes()
 		all := !slices.ContainsFunc(was.frames, func(m *member) bool { _, moved := inodes[m.Ino]; return !moved })
 		shared := slices.ContainsFunc(was.frames, func(m *member) bool { _, linked := beside[m.Ino]; return linked })
-		if from.renamed = from.takes == len(from.pass.takes) && (all || len(beside) == 0); all || !shared || from.pass == p {
+		if from.renamed = from.states == len(from.pass.states) && (all || len(beside) == 0); all || !shared || from.pass == p {
 			sources = append(sources, from)
 		}
 	}
 	return sources
 }
 
-// lineage returns the earlier takes of a pass and of those that its frames came from, oldest first, by its own numbers.
-func (p *pass) lineage() []take {
-	takes, reached := slices.Clone(p.takes), map[source]bool{}
+// lineage returns the earlier states of a pass and of those that its frames came from, oldest first, by its own numbers.
+func (p *pass) lineage() []state {
+	states, reached := slices.Clone(p.states), map[source]bool{}
 	for queue := slices.Clone(p.sources); len(queue) > 0 && len(reached) < maxSources; queue = queue[1:] {
 		from := queue[0]
 		if from.renamed = false; reached[from] {
 			continue
 		}
 		reached[from] = true
-		for _, t := range from.pass.takes[:from.takes] {
-			takes = append(takes, t.shifted(from.shift, p.wanted))
+		for _, t := range from.pass.states[:from.states] {
+			states = append(states, t.shifted(from.shift, p.wanted))
 		}
 		for _, further := range from.sources {
-			if further.pass != p && further.pass.takes[further.takes-1].until.Sequence < from.pass.takes[from.takes-1].until.Sequence {
+			if further.pass != p && further.pass.states[further.states-1].until.Sequence < from.pass.states[from.states-1].until.Sequence {
 				further.shift += from.shift
 				queue = append(queue, further)
 			}
 		}
 	}
-	slices.SortStableFunc(takes, func(a, b take) int { return cmp.Compare(a.snapshot.Sequence, b.snapshot.Sequence) })
-	return takes
+	slices.SortStableFunc(states, func(a, b state) int { return cmp.Compare(a.snapshot.Sequence, b.snapshot.Sequence) })
+	return states
 }
 
 // maxSources bounds the work for a sequence whose frames have been shuffled, so that each has a shift of its own.

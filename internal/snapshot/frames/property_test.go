@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 var (
@@ -41,7 +42,7 @@ func newShot(seed uint64) *shot {
 	s.first, s.removes = oneOf(s, 1, 8, 101, 1001), s.IntN(2) == 0
 	s.last, s.declared = s.first+3+s.IntN(6), oneOf(s, shotDir, shotDir, "show", "")
 	if s.setRange(); s.IntN(2) == 0 {
-		s.vacancies = map[string]inode{}
+		s.vacancies = map[string]int64{}
 	}
 	s.write(shotDir+"/notes.txt", []byte("first"))
 	s.snapshot(shotDir) // From before any pass had begun.
@@ -85,9 +86,9 @@ func (s *shot) renderAgain(first, last int) {
 	s.render(s.passes[0], first, last)
 }
 
-// renderInPlace writes only the bytes that differ, which are few or many.
+// renderInPlace writes only the bytes that differ.
 func (s *shot) renderInPlace(first, last int) {
-	s.each(s.passes[0], first, last, func(p string) { oneOf(s, s.patch, s.overwrite)(p) })
+	s.each(s.passes[0], first, last, s.patch)
 }
 
 func (s *shot) maybeStamp() {
@@ -125,7 +126,7 @@ func (s *shot) newPass() {
 
 // maybeNewPass leaves it to chance whether a snapshot has the first take of the pass to be spoilt.
 func (s *shot) maybeNewPass() {
-	if s.vacancies = map[string]inode{}; s.IntN(2) == 0 {
+	if s.vacancies = map[string]int64{}; s.IntN(2) == 0 {
 		s.newPass()
 		s.render(s.passes[0], s.first, s.last)
 	}
@@ -141,7 +142,7 @@ func (s *shot) arrive() {
 	s.rename(from+"/new", shotDir+"/new")
 }
 
-// spoilings make a shot unsafe, each in one way.
+// spoilings make a shot incomplete, each in one way.
 var spoilings = map[string]func(s *shot){
 	"a frame is missing":                     func(s *shot) { s.remove(s.someFrame()) },
 	"a frame is empty":                       func(s *shot) { s.write(s.someFrame(), nil) },
@@ -243,7 +244,7 @@ var spoilings = map[string]func(s *shot){
 		s.renderAgain(s.someFrames())
 	},
 	"half a second take, and no snapshot has the first": func(s *shot) {
-		s.vacancies = map[string]inode{}
+		s.vacancies = map[string]int64{}
 		s.newPass()
 		s.render(s.passes[0], s.first, s.last)
 		s.renderAgain(s.someFrames())
@@ -273,16 +274,58 @@ var spoilings = map[string]func(s *shot){
 	},
 }
 
-// changes leave a safe shot safe.
+// changes leave a complete shot complete.
 var changes = map[string]func(s *shot){
 	"nothing":                   func(*shot) {},
-	"a whole second take":       func(s *shot) { s.renderAgain(s.first, s.last) },
 	"a rollback of a half take": func(s *shot) { s.renderAgain(s.someFrames()); s.rollBack(shotDir, s.approved) },
+	"a renamed pass": func(s *shot) {
+		s.renamePass()
+		s.passes[0] = shotDir + "/%d"
+	},
+	"a pass that a rollback removes with its directory, and a new file": func(s *shot) {
+		s.render(shotDir+"/a/z.%d.exr", s.first, s.last)
+		s.snapshot(shotDir)
+		s.rollBack(shotDir, s.approved)
+		s.write(shotDir+"/later.log", narrow)
+	},
+	"a longer range, and the new frames": func(s *shot) {
+		for _, p := range s.passes {
+			s.render(p, s.last+1, s.last+2)
+		}
+		s.last += 2
+		s.setRange()
+	},
+}
+
+// wholeTakes write each frame of a pass once more.
+var wholeTakes = map[string]func(s *shot){
+	"a whole second take": func(s *shot) { s.renderAgain(s.first, s.last) },
 	"a whole second take, with a snapshot on the way": func(s *shot) {
 		s.renderAgain(s.first, s.first+1)
 		s.snapshot(shotDir)
 		s.renderAgain(s.first+2, s.last)
 	},
+	"a pass that is moved in, and a whole second take": func(s *shot) { s.arrive(); s.render(s.passes[0], s.first, s.last) },
+	"a pass that a rollback removes, and a whole second take": func(s *shot) {
+		s.render(s.home(s.passes[0])+"/extra.%04d.exr", s.first, s.last)
+		s.snapshot(shotDir) // A check that starts further down knows the shot's directory only by its snapshots.
+		s.rollBack(shotDir, s.approved)
+		s.renderAgain(s.first, s.last)
+	},
+	"an earlier start, and a whole second take after all were removed": func(s *shot) {
+		s.vacancies = map[string]int64{}
+		s.each(s.passes[0], s.first, s.last, s.remove)
+		s.first--
+		s.setRange()
+		s.render(s.passes[0], s.first, s.last)
+		for _, other := range s.passes[1:] {
+			s.render(other, s.first, s.first)
+		}
+	},
+}
+
+// repeats make the calls of a spoiling, though they mix no takes.
+var repeats = map[string]func(s *shot){
 	"some test frames, which are removed, and a new pass": func(s *shot) {
 		s.newPass()
 		s.render(s.passes[0], s.last-1, s.last)
@@ -296,8 +339,7 @@ var changes = map[string]func(s *shot){
 		s.render(s.passes[0], s.first+2, s.last)
 		s.render(s.passes[0], s.first+1, s.first+1)
 	},
-	"a pass that is moved in, and a whole second take": func(s *shot) { s.arrive(); s.render(s.passes[0], s.first, s.last) },
-	"a patch of every frame":                           func(s *shot) { s.maybeNewPass(); s.each(s.passes[0], s.first, s.last, s.patch) },
+	"a patch of every frame": func(s *shot) { s.maybeNewPass(); s.each(s.passes[0], s.first, s.last, s.patch) },
 	"a whole second take in place, perhaps between patches of every frame": func(s *shot) {
 		s.maybeNewPass()
 		s.maybeStamp()
@@ -309,39 +351,6 @@ var changes = map[string]func(s *shot){
 		s.renderInPlace(s.someFrames())
 		s.renderAgain(s.first, s.last)
 		s.maybeStamp()
-	},
-	"a renamed pass": func(s *shot) {
-		s.renamePass()
-		s.passes[0] = shotDir + "/%d"
-	},
-	"a pass that a rollback removes, and a whole second take": func(s *shot) {
-		s.render(s.home(s.passes[0])+"/extra.%04d.exr", s.first, s.last)
-		s.snapshot(shotDir) // A check that starts further down knows the shot's directory only by its snapshots.
-		s.rollBack(shotDir, s.approved)
-		s.renderAgain(s.first, s.last)
-	},
-	"a pass that a rollback removes with its directory, and a new file": func(s *shot) {
-		s.render(shotDir+"/a/z.%d.exr", s.first, s.last)
-		s.snapshot(shotDir)
-		s.rollBack(shotDir, s.approved)
-		s.write(shotDir+"/later.log", narrow)
-	},
-	"an earlier start, and a whole second take after all were removed": func(s *shot) {
-		s.vacancies = map[string]inode{}
-		s.each(s.passes[0], s.first, s.last, s.remove)
-		s.first--
-		s.setRange()
-		s.render(s.passes[0], s.first, s.last)
-		for _, other := range s.passes[1:] {
-			s.render(other, s.first, s.first)
-		}
-	},
-	"a longer range, and the new frames": func(s *shot) {
-		for _, p := range s.passes {
-			s.render(p, s.last+1, s.last+2)
-		}
-		s.last += 2
-		s.setRange()
 	},
 }
 
@@ -360,8 +369,9 @@ func (s *shot) goOn() {
 }
 
 // verdicts has the summary of a check from each directory that holds the first pass.
-func (s *shot) verdicts() map[string]string {
-	options, all := Options{Trust: Patterns{"*.abc", "*.sc"}}, map[string]string{}
+func (s *shot) verdicts(options Options) map[string]string {
+	all := map[string]string{}
+	options.Trust = Patterns{"*.abc", "*.sc"}
 	if s.declared == "" {
 		options.Range, _ = ParseSet(fmt.Sprint(s.first, "-", s.last))
 	}
@@ -373,28 +383,28 @@ func (s *shot) verdicts() map[string]string {
 
 var shots = flag.Uint64("shots", 20, "how many random shots each way of changing one is tried on")
 
-func TestASpoiltShotIsNeverSafeWhereverTheCheckStarts(t *testing.T) {
+func TestASpoiltShotIsNeverCompleteWhereverTheCheckStarts(t *testing.T) {
 	t.Parallel()
 	for _, way := range slices.Sorted(maps.Keys(spoilings)) {
 		for seed := range *shots {
 			s := newShot(seed)
-			if got := s.verdicts()[shotDir]; got != "safe" {
+			if got := s.verdicts(Options{})[shotDir]; got != "complete" {
 				t.Fatalf("seed %d: the finished %q is %s", seed, s.passes, got)
 			}
 			s.goOn()
 			spoilings[way](s)
 			s.goOn()
-			for top, got := range s.verdicts() {
+			for top, got := range s.verdicts(Options{}) {
 				// A directory that was made after a rename knows nothing of the past, and has nothing to lose.
-				if strings.HasPrefix(got, "safe") && (s.approved.names[top].isDir() || !strings.Contains(way, "rename")) {
-					t.Errorf("seed %d: %s, in %q, and from %s it is safe", seed, way, s.passes, top)
+				if strings.HasPrefix(got, "complete") && (s.approved.names[top].isDir() || !strings.Contains(way, "rename")) {
+					t.Errorf("seed %d: %s, in %q, and from %s it is complete", seed, way, s.passes, top)
 				}
 			}
 		}
 	}
 }
 
-func TestAFinishedShotStaysSafeWhereverTheCheckStarts(t *testing.T) {
+func TestAFinishedShotStaysCompleteWhereverTheCheckStarts(t *testing.T) {
 	t.Parallel()
 	for _, way := range slices.Sorted(maps.Keys(changes)) {
 		for seed := range *shots {
@@ -402,8 +412,8 @@ func TestAFinishedShotStaysSafeWhereverTheCheckStarts(t *testing.T) {
 			s.goOn()
 			changes[way](s)
 			s.goOn()
-			for top, got := range s.verdicts() {
-				if got != "safe" {
+			for top, got := range s.verdicts(Options{}) {
+				if got != "complete" {
 					t.Errorf("seed %d: after %s, in %q, from %s it is %s", seed, way, s.passes, top, got)
 				}
 			}
@@ -411,7 +421,54 @@ func TestAFinishedShotStaysSafeWhereverTheCheckStarts(t *testing.T) {
 	}
 }
 
-func TestASafeReportNamesEveryFile(t *testing.T) {
+func TestFramesThatWereWrittenAgainTakeAFlagWhereverTheCheckStarts(t *testing.T) {
+	t.Parallel()
+	ways := maps.Clone(repeats)
+	maps.Copy(ways, wholeTakes)
+	for _, way := range slices.Sorted(maps.Keys(ways)) {
+		for seed := range *shots {
+			s := newShot(seed)
+			s.vacancies = map[string]int64{}
+			s.goOn()
+			ways[way](s)
+			s.goOn()
+			waived := s.verdicts(Options{Mixed: true})
+			for top, got := range s.verdicts(Options{}) {
+				if !strings.HasPrefix(got, "mixed") || !strings.HasPrefix(waived[top], "complete") {
+					t.Errorf("seed %d: after %s, in %q, from %s it is %s, and if it may be mixed %s", seed, way, s.passes, top, got, waived[top])
+				}
+			}
+		}
+	}
+}
+
+func TestAWholeTakeIsCompleteSinceItsStart(t *testing.T) {
+	t.Parallel()
+	for _, way := range slices.Sorted(maps.Keys(wholeTakes)) {
+		for seed := range *shots {
+			s := newShot(seed)
+			s.goOn()
+			s.vacancies = map[string]int64{}
+			first := s.passes[0]
+			wholeTakes[way](s)
+			since := Options{Since: time.Unix(0, s.clock)}
+			for _, pass := range slices.Compact(append([]string{first}, s.passes...)) {
+				s.render(pass, s.first, s.last)
+			}
+			for top, got := range s.verdicts(since) {
+				if got != "complete" {
+					t.Errorf("seed %d: after %s and a take of %q, from %s it is %s", seed, way, s.passes, top, got)
+				}
+			}
+			s.renderAgain(s.someFrames())
+			if got := s.verdicts(since)[shotDir]; !strings.HasPrefix(got, "mixed") {
+				t.Errorf("seed %d: after %s and a take and a half of %q, it is %s", seed, way, s.passes, got)
+			}
+		}
+	}
+}
+
+func TestACompleteReportNamesEveryFile(t *testing.T) {
 	for seed := range *shots {
 		s := newShot(seed)
 		wanted, _ := ParseSet(fmt.Sprint(s.first, "-", s.last))
@@ -450,7 +507,7 @@ func TestFewerRightsGiveNoKinderVerdict(t *testing.T) {
 	if got := summary(s.from("."), Options{}); got != "unchecked" {
 		t.Errorf("got %s", got)
 	}
-	if got := summary(s.from("."), Options{Trust: Patterns{"render"}}); got != "safe" {
+	if got := summary(s.from("."), Options{Trust: Patterns{"render"}}); got != "complete" {
 		t.Errorf("if it is trusted: %s", got)
 	}
 }
@@ -464,11 +521,11 @@ func TestTheLostPartOfRemainsIsNoEvidence(t *testing.T) {
 	s.snapshot(".")
 	s.snapshots[0].Remains = true
 	s.edit("render", func(n *inode) { n.lost = false })
-	if got := summary(s.from("."), Options{}); got != "safe" {
+	if got := summary(s.from("."), Options{}); got != "complete" {
 		t.Errorf("got %s", got)
 	}
 	s.remove("fog/fog.1.exr")
-	if got := summary(s.from("."), Options{}); got == "safe" {
+	if got := summary(s.from("."), Options{}); got == "complete" {
 		t.Error("a pass that the kept part has is not missed")
 	}
 }

@@ -47,6 +47,24 @@ func (r Ranges) count() (frames int64) {
 	return frames
 }
 
+// numbers lists every frame.
+func (r Ranges) numbers() (all []int64) {
+	for _, run := range r {
+		for n := run[0]; n <= run[1]; n++ {
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
+func (r Ranges) union(other Ranges) Ranges {
+	both := Ranges{}
+	for _, run := range slices.SortedFunc(slices.Values(slices.Concat(r, other)), func(a, b Range) int { return cmp.Compare(a[0], b[0]) }) {
+		both.add(run[0], run[1])
+	}
+	return both
+}
+
 // without takes numbers that are all in r, in ascending order.
 func (r Ranges) without(numbers []int64) Ranges {
 	rest := Ranges{}

@@ -24,16 +24,20 @@ type Sequence struct {
 	Missing  Ranges `json:"missing"`
 	Empty    Ranges `json:"empty"`
 	Open     Ranges `json:"open"` // For writing.
-	Damaged  Ranges `json:"damaged"`
+	// Abandoned are those of Open whose writer has died, or was cut off or refused a change.
+	Abandoned Ranges `json:"abandoned"`
+	Damaged   Ranges `json:"damaged"`
 	// Links are symbolic links and the like. A snapshot does not keep what they lead to.
 	Links     Ranges `json:"links"`
 	Unwritten Ranges `json:"unwritten"` // They have holes.
 	Odd       Ranges `json:"odd"`       // Their width, height or channels differ from those of most frames.
 	Old       Ranges `json:"old"`       // They are not newer than Options.Since.
-	// Rewritten are the frames that have been written again since the sequence was complete, unless all have.
+	// Rewritten are the frames that have been written again, or of which the record cannot tell. See writtenAgain.
 	Rewritten Ranges `json:"rewritten"`
 
 	Inodes map[int64]uint64 `json:"-"` // Of the files in the range, by frame number.
+
+	rendered bool // Its names are those of pictures or caches.
 }
 
 // The words for the faults that frames and stills share.
@@ -43,14 +47,15 @@ const (
 	isUnwritten = "partly never written"
 	isSpecial   = "not a regular file"
 	isOpen      = "still being written"
+	isAbandoned = "left unfinished by a writer that died or failed"
 )
 
-// Mixture names the newer frames of a mixed sequence, or is empty.
+// Mixture names the frames that have been written again, or is empty.
 func (s Sequence) Mixture() string {
 	if len(s.Rewritten) == 0 {
 		return ""
 	}
-	return "mixed: " + s.Rewritten.String() + " rewritten since it was complete"
+	return "written again " + s.Rewritten.String()
 }
 
 // Faults describes what is unfinished in a sequence, or is empty.
@@ -67,12 +72,16 @@ func (s Sequence) Faults() string {
 	note(isUnwritten, s.Unwritten)
 	note("different size or channels", s.Odd)
 	note(isSpecial, s.Links)
-	note(isOpen, s.Open)
+	note(isOpen, s.Open.without(s.Abandoned.numbers()))
+	note(isAbandoned, s.Abandoned)
 	note("too old", s.Old)
 	return strings.Join(faults, "; ")
 }
 
-// Verdict says whether a tree is safe to review, or else why it is not.
+// TimeLayout is how Options.Since is shown.
+const TimeLayout = "2006-01-02 15:04:05 -07:00"
+
+// Verdict says whether a tree is complete, or else why it is not.
 type Verdict string
 
 // The verdicts. Of those that apply, a report has the first.
@@ -82,14 +91,17 @@ const (
 	NoFrames     Verdict = "no_frames"
 	UnknownRange Verdict = "unknown_range" // Frames may be missing at either end.
 	Unchecked    Verdict = "unchecked"     // Something may be unfinished, and there is no way to tell.
-	Mixed        Verdict = "mixed"         // A sequence has frames of two takes.
-	Safe         Verdict = "safe"
+	Mixed        Verdict = "mixed"         // Frames have been written again, so they may be of several takes.
+	Complete     Verdict = "complete"
 )
+
+// TakesDir is the directory of a shot that has the declarations of its takes.
+const TakesDir = ".takes"
 
 // Report is what a survey has found.
 type Report struct {
 	Verdict   Verdict    `json:"verdict"`
-	Ready     bool       `json:"ready"` // The verdict is Safe.
+	Ready     bool       `json:"ready"` // The verdict is Complete.
 	Partial   bool       `json:"partial"`
 	Names     uint64     `json:"names"`
 	Sequences []Sequence `json:"sequences"`
@@ -108,6 +120,8 @@ type Report struct {
 	OtherOpen []string `json:"other_open"`
 	// Notes say what was assumed, and what cannot be known. They do not change the verdict.
 	Notes []string `json:"notes"`
+	// Shots lists the directories that have TakesDir. A survey knows nothing of what those say.
+	Shots []string `json:"-"`
 
 	lasting   string // The first line of Unchecked that is about no temporary file.
 	trustable bool   // Options.Trust can settle a line of Unchecked.
@@ -129,6 +143,11 @@ func (r *Report) noteUnchecked(path, why string, lasting bool) {
 
 // Obstacle returns a line of Unchecked that will still be there when the render has ended, or "".
 func (r *Report) Obstacle() string { return r.lasting }
+
+// StaysMixed reports whether frames have been written again that cannot be temporary files. No further write mends that.
+func (r *Report) StaysMixed() bool {
+	return r.Verdict == Mixed || slices.ContainsFunc(r.Sequences, func(s Sequence) bool { return len(s.Rewritten) > 0 && s.rendered })
+}
 
 // LacksOnlyEmptied reports whether its only faults are in Emptied. Earlier snapshots may explain those, so
 // a survey with Options.NamesOnly has then not settled the verdict.
@@ -157,7 +176,7 @@ func (r *Report) Faults() (lines []string) {
 	return slices.Concat(lines, r.Emptied, r.BadStills)
 }
 
-// Mixtures has a line for each sequence that is mixed.
+// Mixtures has a line for each sequence with frames that have been written again.
 func (r *Report) Mixtures() (lines []string) {
 	for _, s := range r.Sequences {
 		if mixture := s.Mixture(); mixture != "" {
@@ -167,11 +186,30 @@ func (r *Report) Mixtures() (lines []string) {
 	return lines
 }
 
+// Lacks has a line for all that keeps its sequences and stills from being complete. Each begins with a path.
+func (r *Report) Lacks(mayBeMixed bool) []string {
+	lines := slices.Concat(r.Faults(), r.Unchecked)
+	for _, s := range r.Sequences {
+		if !s.RangeKnown {
+			lines = append(lines, s.Path+": its frame range is unknown")
+		}
+	}
+	if !mayBeMixed {
+		lines = append(lines, r.Mixtures()...)
+	}
+	return lines
+}
+
+// SinceAdvice ends one of the Notes on a complete shot.
+const SinceAdvice = "; --since demands new frames"
+
 func (r *Report) conclude(options Options) {
 	r.Verdict = r.judge(options.Mixed)
-	r.Ready = r.Verdict == Safe
-	if r.Ready && options.Since.IsZero() && !options.Mixed {
-		r.Notes = append(r.Notes, "a second take cannot always be known, as before its first frame or once the snapshots of the first have gone; --since makes sure")
+	r.Ready = r.Verdict == Complete
+	if !options.Since.IsZero() {
+		r.Notes = append(r.Notes, "--since was taken as "+options.Since.Format(TimeLayout))
+	} else if r.Ready && !options.Mixed {
+		r.Notes = append(r.Notes, "a render that has not begun leaves no trace"+SinceAdvice)
 	}
 }
 
@@ -190,5 +228,5 @@ func (r *Report) judge(mayBeMixed bool) Verdict {
 	case len(r.Mixtures()) > 0 && !mayBeMixed:
 		return Mixed
 	}
-	return Safe
+	return Complete
 }

@@ -83,15 +83,16 @@ func (p Patterns) match(file string) bool {
 
 // rules are what applies to one directory.
 type rules struct {
-	wanted *Set // It is nil if the range is unknown.
-	ignore Patterns
+	wanted   *Set // It is nil if the range is unknown.
+	ignore   Patterns
+	declared []declared
 	// ownRange and leftOut say what a directory below the top has in its own RangeAttribute.
 	ownRange, leftOut bool
 }
 
 // rulesOf returns a directory's rules, given those of its parent.
 func (s *survey) rulesOf(tree Tree, dir string, above rules) (rules, error) {
-	r := rules{wanted: cmp.Or(s.Range, above.wanted), ignore: above.ignore}
+	r := rules{wanted: cmp.Or(s.Range, above.wanted), ignore: above.ignore, declared: above.declared}
 	err := readAttribute(tree, dir, RangeAttribute, func(text string) (err error) {
 		ignored := strings.EqualFold(text, Ignore)
 		r.leftOut, r.ownRange = ignored && dir != ".", !ignored && dir != "."

@@ -12,13 +12,13 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// studio is a file system in memory that keeps inodes, times and counts as the shards do.
+// studio is a file system in memory that keeps inodes, times and histories as the shards do.
 type studio struct {
 	names     names
 	clock     int64
 	snapshots []taken
-	// vacancies has the files that have been removed, by path. It is nil for a cluster below format level 3.
-	vacancies map[string]inode
+	// vacancies has what removed files have left, by path. It is nil for shards that have forgotten them.
+	vacancies map[string]int64
 	subtree   string // If set, the check's credential is limited to it.
 }
 
@@ -27,14 +27,13 @@ type names map[string]inode
 
 type inode struct {
 	Stat
-	removals   client.Removals
-	amendments client.Amendments
-	data       []byte
-	hole       bool
-	lost       bool // The cluster has lost a byte in its middle, and does not know.
-	secret     bool
-	target     string
-	xattrs     map[string]string
+	history client.History
+	data    []byte
+	hole    bool
+	lost    bool // The cluster has lost a byte in its middle, and does not know.
+	secret  bool
+	target  string
+	xattrs  map[string]string
 }
 
 type taken struct {
@@ -51,7 +50,7 @@ func newStudio() *studio {
 
 func (s *studio) newInode(mode uint32) inode {
 	s.clock++
-	return inode{Stat: Stat{Ino: uint64(s.clock) << 16, Mode: mode, Atime: s.clock, Mtime: s.clock, Ctime: s.clock, WrittenIndex: uint64(s.clock)}}
+	return inode{Stat: Stat{Ino: uint64(s.clock) << 16, Mode: mode, Atime: s.clock, Mtime: s.clock, Ctime: s.clock}}
 }
 
 func (s *studio) edit(p string, change func(*inode)) {
@@ -74,31 +73,30 @@ func (s *studio) put(p string, n inode) {
 // write saves a file in place.
 func (s *studio) write(p string, data []byte) {
 	if _, found := s.names[p]; !found {
-		n, was := s.newInode(syscall.S_IFREG), s.vacancies[p]
-		n.removals, n.ReplacedSize = was.removals, was.Size
+		n := s.newInode(syscall.S_IFREG)
+		n.history.Displaced = s.vacancies[p]
 		s.put(p, n)
 	}
 	s.edit(p, func(n *inode) {
-		if n.Size > 0 {
-			n.Rewrites, n.ReplacedSize, n.removals.Previous = n.Rewrites+1, n.Size, n.Mtime
-		}
-		n.Generation, n.amendments = n.Generation+1, client.Amendments{}
-		n.data, n.Size, n.Mtime, n.WrittenIndex = data, uint64(len(data)), s.clock, uint64(s.clock)
+		n.history, n.Generation = client.History{Displaced: n.newest()}, n.Generation+1
+		n.data, n.Size, n.Mtime = data, uint64(len(data)), s.clock
 	})
 }
 
-// patch changes a file's header.
+// newest returns when the newest contents under an inode's name were written.
+func (n inode) newest() int64 {
+	if n.isRegular() && n.Size > 0 {
+		return max(n.history.Displaced, n.Mtime)
+	}
+	return n.history.Displaced
+}
+
+// patch changes a part of a file.
 func (s *studio) patch(p string) {
 	s.edit(p, func(n *inode) {
-		n.amendments = client.Amendments{WrittenMtime: Entry{Stat: n.Stat, Amendments: n.amendments}.WrittenAt(), Patches: n.amendments.Patches + 1, UnpatchedSize: n.Size, PatchedIndex: uint64(s.clock)}
+		n.history = client.History{Displaced: n.newest(), Patched: true}
 		n.Generation, n.Mtime = n.Generation+1, s.clock
 	})
-}
-
-// overwrite changes all but a file's header.
-func (s *studio) overwrite(p string) {
-	s.patch(p)
-	s.edit(p, func(n *inode) { n.amendments.WrittenMtime, n.WrittenIndex = 0, uint64(s.clock) })
 }
 
 func (s *studio) symlink(p, target string) {
@@ -108,10 +106,8 @@ func (s *studio) symlink(p, target string) {
 }
 
 func (s *studio) remove(p string) {
-	if n := s.names[p]; s.vacancies != nil {
-		s.clock++
-		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock), Previous: n.Mtime}
-		s.vacancies[p] = n
+	if s.vacancies != nil {
+		s.vacancies[p] = s.names[p].newest()
 	}
 	maps.DeleteFunc(s.names, func(other string, _ inode) bool { return isUnder(other, p) })
 	s.edit(path.Dir(p), func(d *inode) { d.Mtime = s.clock })
@@ -191,7 +187,7 @@ func (v view) List(dir, _ string) (Page, error) {
 	}
 	for p, n := range v.taken.names {
 		if p != "." && path.Dir(p) == path.Join(v.top, dir) {
-			page.Entries = append(page.Entries, Entry{path.Base(p), n.Stat, n.removals, n.amendments})
+			page.Entries = append(page.Entries, Entry{path.Base(p), n.Stat, n.history})
 		}
 	}
 	slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })

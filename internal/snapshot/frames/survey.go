@@ -23,16 +23,18 @@ type Options struct {
 	// Trust names the files that count as whole once they are closed, though their format cannot be
 	// checked, and the directories whose earlier snapshots the caller need not be able to read.
 	Trust Patterns
-	// Mixed accepts a sequence that has been rewritten in part.
+	// Mixed accepts frames that have been written again.
 	Mixed bool
-	// Since, unless it is zero, is a time after which every frame must have been written.
+	// Since, unless it is zero, is a time after which every frame must have been written. To replace older contents is not to write again.
 	Since time.Time
 	// SinceSnapshot is the sequence number of the snapshot that was taken at Since, if there is one.
 	SinceSnapshot uint64
-	// NamesOnly reads no frame and no earlier snapshot, so the survey finds nothing that is damaged or mixed.
+	// NamesOnly reads no frame and no earlier snapshot, so the survey finds nothing that is damaged, nor all that was written again.
 	NamesOnly bool
 	// EndsOnly reads no more of a frame than its format calls for, so the survey may miss data that the cluster has lost.
 	EndsOnly bool
+	// Takes, if set, is told of each directory that has TakesDir, with its range or nil. The survey leaves out what it returns, if that is not nil.
+	Takes func(dir string, wanted *Set) (Declared, error)
 	// GoOn, if set, is told how many names have been seen, before each page and each
 	// frame is read. An error from it ends the survey.
 	GoOn func(names uint64) error
@@ -67,7 +69,7 @@ type survey struct {
 	framed    map[string]bool       // The directories that have a sequence in or below them.
 	explained map[string]bool       // The directories whose emptiness a pass that has gone accounts for.
 	passes    map[string]*pass
-	vouched   []*member           // The frames and stills that a safe verdict stands for.
+	vouched   []*member           // The frames and stills that a verdict of Complete stands for.
 	leftOut   map[string][]string // Paths, by the reason.
 }
 
@@ -105,7 +107,7 @@ func (s *survey) run() error {
 	if err := s.compareWithThePast(); err != nil {
 		return err
 	}
-	if s.NamesOnly || s.EndsOnly || s.report.judge(s.Mixed) != Safe {
+	if s.NamesOnly || s.EndsOnly || s.report.judge(s.Mixed) != Complete {
 		return nil
 	}
 	return s.readThrough(s.vouched)
@@ -121,6 +123,9 @@ func (s *survey) visit(d *directory) (err error) {
 	if d.now, err = s.list(s.tree, d.path, &s.report.Names); err != nil {
 		return err
 	}
+	if err := s.noteTakes(d); err != nil {
+		return err
+	}
 	held, err := s.held(d.path, d.now)
 	if err != nil {
 		return err
@@ -132,6 +137,9 @@ func (s *survey) visit(d *directory) (err error) {
 	s.dirs[d.path], s.visited = d, append(s.visited, d)
 	for _, sub := range d.now.subdirs {
 		s.queue = append(s.queue, &directory{path: path.Join(d.path, sub.Name), ino: sub.Ino, rules: d.rules})
+	}
+	if d.now.hasDeclared {
+		markUpwards(s.framed, d.path)
 	}
 	s.noteSkipped(d)
 	if err := s.noteOthers(d.now.others); err != nil {
@@ -147,7 +155,7 @@ func (s *survey) noteSequences(sequences []sequence, known *Set) error {
 	for _, q := range sequences {
 		frames = append(frames, q.within(wanted)...)
 	}
-	if err := s.read(s.tree, frames); err != nil {
+	if err := s.read(frames); err != nil {
 		return err
 	}
 	s.vouched = append(s.vouched, frames...)
@@ -159,7 +167,7 @@ func (s *survey) noteSequences(sequences []sequence, known *Set) error {
 		}
 		described.RangeKnown, described.Pictures = known != nil, images.CanCheck(q.files[0].extension)
 		described.Checked = s.vouchFor(q.path, judged) && !s.NamesOnly
-		s.passes[q.path] = &pass{path: q.path, wanted: wanted, now: &take{frames: q.within(wanted), files: q.files}, reported: len(s.report.Sequences)}
+		s.passes[q.path] = &pass{path: q.path, wanted: wanted, now: &state{frames: q.within(wanted), files: q.files}, reported: len(s.report.Sequences)}
 		s.report.Sequences = append(s.report.Sequences, described)
 		for _, m := range q.files {
 			markUpwards(s.framed, path.Dir(m.path))
@@ -200,6 +208,7 @@ func describe(q sequence, wanted *Set) Sequence {
 		Missing:   wanted.runs.without(present),
 		Empty:     numbers(frames, (*member).isEmpty),
 		Open:      numbers(frames, func(m *member) bool { return m.Writing }),
+		Abandoned: numbers(frames, func(m *member) bool { return m.Abandoned }),
 		Damaged:   numbers(frames, func(m *member) bool { return m.damaged }),
 		Unwritten: numbers(frames, func(m *member) bool { return m.unwritten }),
 		Odd:       numbers(frames, func(m *member) bool { return m.differsFrom(shape) }),
@@ -207,6 +216,7 @@ func describe(q sequence, wanted *Set) Sequence {
 		Old:       Ranges{},
 		Rewritten: Ranges{},
 		Inodes:    inodes,
+		rendered:  q.kind().isRendered(),
 	}
 }
 

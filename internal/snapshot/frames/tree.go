@@ -61,18 +61,18 @@ type Page struct {
 
 // PageOf converts a page that was listed with attributes.
 func PageOf(listed client.Page) Page {
-	stat := func(a *client.Attr) Stat {
-		return Stat{
+	entryOf := func(name string, a *client.Attr) Entry {
+		return Entry{name, Stat{
 			Ino: a.Node.Ino, Size: a.Size, Generation: a.Generation, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime,
-			ReplacedSize: a.ReplacedSize, WrittenIndex: a.WrittenIndex, Mode: a.Mode, Rewrites: a.Rewrites, Writing: a.Writing,
-		}
+			Mode: a.Mode, Writing: a.Writing, Abandoned: a.Abandoned(),
+		}, a.History()}
 	}
-	page := Page{More: listed.More, Dir: Entry{Stat: stat(&listed.Dir), Removals: listed.Dir.Removals()}}
+	page := Page{More: listed.More, Dir: entryOf("", &listed.Dir)}
 	for _, entry := range listed.Entries {
 		if entry.Attr == nil { // It has been removed meanwhile, and counts as empty.
 			entry.Attr = &client.Attr{Node: entry.Node, Mode: entry.Type}
 		}
-		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr), entry.Attr.Removals(), entry.Attr.Amendments()})
+		page.Entries = append(page.Entries, entryOf(entry.Name, entry.Attr))
 	}
 	return page
 }
@@ -81,18 +81,15 @@ func PageOf(listed client.Page) Page {
 type Entry struct {
 	Name string
 	Stat
-	Removals   client.Removals
-	Amendments client.Amendments
+	History client.History
 }
 
 // Stat has the fields of client.Attr that a survey uses.
 type Stat struct {
 	Ino, Size, Generation uint64
 	Atime, Mtime, Ctime   int64
-	ReplacedSize          uint64
-	WrittenIndex          uint64
-	Mode, Rewrites        uint32
-	Writing               bool
+	Mode                  uint32
+	Writing, Abandoned    bool
 }
 
 func (s Stat) isDir() bool     { return s.Mode&syscall.S_IFMT == syscall.S_IFDIR }
@@ -104,9 +101,9 @@ func (s Stat) seemsFinished() bool { return s.isRegular() && !s.isEmpty() && !s.
 
 // sameContents compares a name at two times. A rollback, like cp -p, gives old contents
 // a new inode and their old mtime.
-func (s Stat) sameContents(other Stat) bool {
-	if s.Ino == other.Ino && s.Generation == other.Generation {
+func (e Entry) sameContents(other Entry) bool {
+	if e.Ino == other.Ino && e.Generation == other.Generation {
 		return true
 	}
-	return s.Mtime == other.Mtime && s.Size == other.Size && (s.Ino != other.Ino || s.Rewrites == other.Rewrites)
+	return e.Mtime == other.Mtime && e.Size == other.Size && (e.Ino != other.Ino || e.History == other.History)
 }

@@ -43,9 +43,11 @@ func entryOf(word string) Entry {
 	written := int64(1 + count("'") + count(`"`))
 	e := Entry{Name: name, Stat: Stat{
 		Ino: (hash(name) + uint64(count(`"`))) << 16, Mode: syscall.S_IFREG, Size: 100, Generation: uint64(written), Mtime: written + 2*int64(count("^")), Ctime: written,
-		Rewrites: uint32(count("'")), ReplacedSize: 100, Writing: count("+") > 0,
+		Writing: count("+") > 0,
 	}}
-	e.WrittenIndex, e.Mtime = uint64(e.Mtime), e.Mtime-10*int64(count("%"))
+	if e.Mtime -= 10 * int64(count("%")); count("'") > 0 {
+		e.History.Displaced = written - 1
+	}
 	switch {
 	case count("/") > 0:
 		e.Mode = syscall.S_IFDIR
@@ -124,7 +126,7 @@ func summary(tree Tree, options Options) string {
 	report, err := Survey(tree, options)
 	if err != nil {
 		return err.Error()
-	} else if report.Ready != (report.Verdict == Safe) {
+	} else if report.Ready != (report.Verdict == Complete) {
 		return "ready disagrees with the verdict"
 	}
 	return strings.Join(slices.Concat([]string{string(report.Verdict)}, report.Faults(), report.Mixtures(), report.OtherOpen), " | ")

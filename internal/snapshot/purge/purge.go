@@ -14,6 +14,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -25,8 +27,8 @@ import (
 const (
 	// maxTries is how often a schedule may get a new snapshot in before a directory's removal.
 	maxTries = 16
-	// filesPerLook is how many files of one directory go between two looks for holds.
-	filesPerLook = 256
+	// maxWorkers is how many more directories are dealt with at once. Those spend most of their time waiting for answers.
+	maxWorkers = 8
 )
 
 // Tree is a directory with all that was in it at its survey. Its errors are of type *fs.PathError.
@@ -41,6 +43,18 @@ type Tree struct {
 	top       *directory
 	dirs      map[uint64]*directory // By inode.
 	snapshots map[uint64]bool       // By sequence.
+
+	mountPoints map[string]bool
+	workers     chan struct{}
+	failure     atomic.Pointer[error] // The first of any worker. It ends the use of the tree.
+	mu          sync.Mutex            // Guards what workers note.
+	turn        sync.Mutex            // See removeAtOnce.
+}
+
+func (t *Tree) note(change func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
 }
 
 // Snapshot is one that was taken of a directory in the tree.
@@ -64,7 +78,7 @@ func Open(path string) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tree{Path: filepath.Join(dir, name), dirs: map[uint64]*directory{}, snapshots: map[uint64]bool{}}
+	t := &Tree{Path: filepath.Join(dir, name), dirs: map[uint64]*directory{}, snapshots: map[uint64]bool{}, workers: make(chan struct{}, maxWorkers)}
 	if t.parent, err = os.OpenFile(dir, unix.O_PATH|unix.O_DIRECTORY, 0); err != nil {
 		return nil, err
 	}
@@ -98,28 +112,20 @@ func (t *Tree) Check() error {
 }
 
 // Remove removes the files, and then each directory with its snapshots. It checks each thing as it comes to it.
-func (t *Tree) Remove() error {
+func (t *Tree) Remove() (err error) {
+	if t.mountPoints, err = mountPointNames(); err != nil {
+		return at(t.Path, err)
+	}
 	if err := removeIfBare(t.parent, nil, t.top); err != nil || t.top.removed {
 		return at(t.Path, err)
 	}
-	if err := t.walk(t.parent, t.top, visitor{file: t.removeFile, leave: removeIfBare}); err != nil || t.top.removed {
+	if err := t.walk(t.parent, t.top, visitor{files: t.removeFiles, leave: removeIfBare}); err != nil || t.top.removed {
 		return err
 	}
 	if err := t.Check(); err != nil {
 		return err
 	}
-	return t.walk(t.parent, t.top, visitor{leave: t.removeDir})
-}
-
-func (t *Tree) removeFile(dir *os.File, name string) error {
-	if err := unlink(dir, name, 0); err != nil {
-		return err
-	}
-	if t.RemovedFiles++; t.RemovedFiles%filesPerLook != 0 {
-		return nil
-	}
-	_, err := t.checkSnapshots(dir)
-	return err
+	return t.walk(t.parent, t.top, visitor{leave: t.removeDir, inTurn: true})
 }
 
 // removeIfBare removes a directory unless it has names or snapshots. Either way, it fails if the caller may not.

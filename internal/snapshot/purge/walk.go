@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,28 +22,22 @@ import (
 // ErrNew is for something that the survey has not found as it is now.
 var ErrNew = errors.New("it is new or has changed, and was left alone")
 
-var errMountPoint = errors.New("it is a mount point")
+var (
+	errMountPoint = errors.New("it is a mount point")
+	errGone       = fmt.Errorf("%w", syscall.ENOENT) // Of a directory that was to be opened.
+	errStopped    = errors.New("the purge has failed elsewhere")
+)
 
 // directory is what the survey has found at a path.
 type directory struct {
 	path  string
 	ino   uint64
-	files map[string]version // All that is not a directory.
+	files map[string]control.Version // All that is not a directory.
 	dirs  map[string]*directory
 
+	tried   bool // A file has been unlinked here, so the kernel, too, has judged the caller's right.
 	removed bool
 }
-
-// version tells a file from another of its name, and from itself after a write.
-type version struct {
-	ino      uint64
-	size     int64
-	modified unix.Timespec
-}
-
-func versionOf(stat *unix.Stat_t) version { return version{stat.Ino, stat.Size, stat.Mtim} }
-
-func isDir(stat *unix.Stat_t) bool { return stat.Mode&unix.S_IFMT == unix.S_IFDIR }
 
 func (t *Tree) survey(parent *os.File, path string) (_ *directory, err error) {
 	defer func() { err = at(path, err) }()
@@ -50,15 +46,15 @@ func (t *Tree) survey(parent *os.File, path string) (_ *directory, err error) {
 		return nil, err
 	}
 	defer dir.Close()
-	d := &directory{path: path, ino: ino, files: map[string]version{}, dirs: map[string]*directory{}}
-	t.dirs[ino] = d
+	d := &directory{path: path, ino: ino, files: map[string]control.Version{}, dirs: map[string]*directory{}}
+	t.note(func() { t.dirs[ino] = d })
 	snapshots, err := control.Snapshots(pathOf(dir))
 	if err != nil {
 		return nil, err
 	}
 	own := slices.DeleteFunc(snapshots, func(s client.Snapshot) bool { return s.Dir != ino })
 	for _, s := range own {
-		if t.snapshots[s.Sequence] = true; s.Held {
+		if t.note(func() { t.snapshots[s.Sequence] = true }); s.Held {
 			return nil, &HeldError{Snapshot{path, s}}
 		}
 	}
@@ -67,11 +63,24 @@ func (t *Tree) survey(parent *os.File, path string) (_ *directory, err error) {
 			return nil, err
 		}
 	}
-	return d, eachEntry(dir, path, func(name string, stat *unix.Stat_t) (err error) {
-		if isDir(stat) {
-			d.dirs[name], err = t.survey(dir, filepath.Join(path, name))
-		} else {
-			d.files[name] = versionOf(stat)
+	var subdirs []string
+	err = t.eachPage(dir, func(_ string, page []control.Listed) error {
+		for _, entry := range page {
+			if entry.IsDir {
+				subdirs = append(subdirs, entry.Name)
+			} else {
+				d.files[entry.Name] = entry.Version
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return d, t.sideBySide(subdirs, func(name string) error {
+		subdir, err := t.survey(dir, filepath.Join(path, name))
+		if subdir != nil {
+			t.note(func() { d.dirs[name] = subdir })
 		}
 		return err
 	})
@@ -88,8 +97,9 @@ func mayDelete(dir *os.File, s client.Snapshot) error {
 
 // visitor says what to do with things that are still as the survey has found them. Either function may be nil.
 type visitor struct {
-	file  func(dir *os.File, name string) error
-	leave func(parent, dir *os.File, d *directory) error
+	files  func(dir *os.File, d *directory, after string, page []control.Listed) error
+	leave  func(parent, dir *os.File, d *directory) error
+	inTurn bool // It comes to one directory at a time, in the order of their names.
 }
 
 // walk stops at the first thing that the survey has not found. What has gone since is passed over.
@@ -106,39 +116,78 @@ func (t *Tree) walk(parent *os.File, d *directory, visit visitor) (err error) {
 	if _, err := t.checkSnapshots(dir); err != nil {
 		return err
 	}
-	err = eachEntry(dir, d.path, func(name string, stat *unix.Stat_t) error {
-		switch {
-		case isDir(stat) && d.dirs[name] != nil:
-			return t.walk(dir, d.dirs[name], visit)
-		case d.files[name] != versionOf(stat):
-			return ErrNew
-		case visit.file != nil:
-			return visit.file(dir, name)
+	var subdirs []string
+	err = t.eachPage(dir, func(after string, page []control.Listed) error {
+		var files []control.Listed
+		for _, entry := range page {
+			if entry.IsDir && d.dirs[entry.Name] != nil {
+				subdirs = append(subdirs, entry.Name)
+			} else if d.files[entry.Name] == entry.Version {
+				files = append(files, entry)
+			} else if found, err := d.confirm(dir, entry.Name); found || err != nil {
+				return at(filepath.Join(d.path, entry.Name), cmp.Or(err, ErrNew))
+			}
 		}
-		return nil
+		if visit.files == nil {
+			return nil
+		}
+		return visit.files(dir, d, after, files)
 	})
+	each := t.sideBySide
+	if visit.inTurn {
+		each = inTurn
+	}
+	if err == nil {
+		err = each(subdirs, func(name string) error { return t.walk(dir, d.dirs[name], visit) })
+	}
 	if err != nil || visit.leave == nil {
 		return err
 	}
 	return visit.leave(parent, dir, d)
 }
 
-// eachEntry examines each name just before it passes it on.
-func eachEntry(dir *os.File, path string, do func(name string, stat *unix.Stat_t) error) error {
-	names, err := namesIn(dir)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		var stat unix.Stat_t
-		err := retry(func() error { return unix.Fstatat(int(dir.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
-		if errors.Is(err, syscall.ENOENT) {
-			continue
-		} else if err == nil {
-			err = do(name, &stat)
+// eachPage lists each page just before it passes it on, with the name that it follows.
+func (t *Tree) eachPage(dir *os.File, do func(after string, page []control.Listed) error) error {
+	for after := ""; t.failure.Load() == nil; {
+		page, more, err := control.List(pathOf(dir), after)
+		if err == nil {
+			err = do(after, page)
 		}
-		if err != nil {
-			return at(filepath.Join(path, name), err)
+		if err != nil || !more || len(page) == 0 {
+			return err
+		}
+		after = page[len(page)-1].Name
+	}
+	return errStopped
+}
+
+// sideBySide is inTurn with the help of those workers that are free. The first failure stops all of them, anywhere in the tree, and is what each returns.
+func (t *Tree) sideBySide(subdirs []string, do func(name string) error) error {
+	var running sync.WaitGroup
+	work := func(name string) {
+		if err := inTurn([]string{name}, do); err != nil {
+			t.failure.CompareAndSwap(nil, &err)
+		}
+	}
+	for i := 0; i < len(subdirs) && t.failure.Load() == nil; i++ {
+		select {
+		case t.workers <- struct{}{}:
+			running.Go(func() { work(subdirs[i]); <-t.workers })
+		default:
+			work(subdirs[i])
+		}
+	}
+	if running.Wait(); t.failure.Load() != nil {
+		return *t.failure.Load()
+	}
+	return nil
+}
+
+// inTurn passes over a directory that has gone since it was listed.
+func inTurn(subdirs []string, do func(name string) error) error {
+	for _, name := range subdirs {
+		if err := do(name); err != nil && !errors.Is(err, errGone) {
+			return err
 		}
 	}
 	return nil
@@ -159,6 +208,8 @@ func openDir(parent *os.File, name string) (dir *os.File, ino uint64, _ error) {
 	err := retry(func() (err error) { fd, err = unix.Openat2(int(parent.Fd()), name, &how); return err })
 	if errors.Is(err, syscall.EXDEV) {
 		return nil, 0, errMountPoint
+	} else if errors.Is(err, syscall.ENOENT) && name != "." {
+		return nil, 0, errGone
 	} else if err != nil {
 		return nil, 0, err
 	}

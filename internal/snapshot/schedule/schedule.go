@@ -38,6 +38,13 @@ const (
 
 var soundName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
 
+// shellsOnly matches the patterns of shells that a schedule would take for something narrower: ** for any depth,
+// {a,b} and {1..9}, and the likes of @(a|b).
+var (
+	shellsOnly = regexp.MustCompile(`\*\*|\{.*(,|\.\.).*\}|[?*+@!]\(.*\)`)
+	escaped    = regexp.MustCompile(`\\.`)
+)
+
 // Check returns what is wrong with a new schedule, in words for its author.
 func Check(s *pb.Schedule) error {
 	switch every := time.Duration(s.GetEveryNanoseconds()); {
@@ -55,6 +62,10 @@ func Check(s *pb.Schedule) error {
 	for _, part := range parts(s) {
 		if glob.Check(part) != nil || realm.CheckName([]byte(part)) != 0 {
 			return fmt.Errorf("%q is not a pattern for a directory's name", part)
+		}
+		if found := shellsOnly.FindString(escaped.ReplaceAllString(part, "_")); found != "" {
+			return fmt.Errorf("%q does not mean here what it does in a shell: a pattern has only *, ? and [...], "+
+				"and each * stays within one name, so add a schedule for each depth or choice", found)
 		}
 	}
 	return nil

@@ -55,8 +55,13 @@ func TestBadSchedulesAreRefused(t *testing.T) {
 		func(s *pb.Schedule) { s.Pattern = []byte("*/../x") },
 		func(s *pb.Schedule) { s.Pattern = []byte("*//x") },
 		func(s *pb.Schedule) { s.Pattern = []byte("sq[[:number:]]") },
+		func(s *pb.Schedule) { s.Pattern = []byte("**/sq*") },
+		func(s *pb.Schedule) { s.Pattern = []byte("*/ep**") },
+		func(s *pb.Schedule) { s.Pattern = []byte("*/{sq,ep}*") },
+		func(s *pb.Schedule) { s.Pattern = []byte("*/sq{10..20}") },
+		func(s *pb.Schedule) { s.Pattern = []byte("*/@(sq|ep)*") },
 	} {
-		s := &pb.Schedule{EveryNanoseconds: int64(time.Minute), Last: 1, Pattern: []byte("*/sq*")}
+		s := &pb.Schedule{EveryNanoseconds: int64(time.Minute), Last: 1, Pattern: []byte(`*/sq*\*\{1,2} (old)`)}
 		if spoil(s); (Check(s) == nil) != (i == 0) {
 			t.Errorf("%v: %v", s, Check(s))
 		}

@@ -16,38 +16,52 @@ import (
 // errNoShortcut means that the trees have to be compared whole.
 var errNoShortcut = errors.New("the changes are not known")
 
-// copyChanges applies the source's diff, if the destination is still what it last received.
-// It returns the name of that snapshot. Otherwise it tells the copier what it has learnt.
-func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ error) {
+// knownChanges is what has happened on each side since the newest snapshot that both have.
+type knownChanges struct {
+	earlier       []Pair // The common snapshots up to that one.
+	source, drift []client.Change
+}
+
+func (k *knownChanges) suspects() suspects { return suspectsOf(slices.Concat(k.source, k.drift)) }
+
+// learnChanges tells the copier what it may remove. If the changes are not known it returns nil, and says which files to compare.
+func (s *Send) learnChanges(h History) *knownChanges {
 	earlier := slices.DeleteFunc(h.Common(), func(pair Pair) bool { return pair.Source.Sequence > s.snapshot.Sequence })
 	if len(earlier) == 0 {
 		if s.marker.Origin != pristine { // Only then do size and time prove a file equal.
 			s.Suspect = everyPath
 		}
-		return "", errNoShortcut
+		return nil
 	}
 	base := earlier[len(earlier)-1]
 	changes, sourceErr := control.Subject{Dir: s.liveDir}.ExactDiff(base.Source.Sequence, s.snapshot.Sequence)
 	drift, destinationErr := changesSince(s.destination, base.Destination)
 	if sourceErr != nil || destinationErr != nil {
 		s.Suspect = everyPath // Any file may have changed and kept its size and its time.
-		return "", errNoShortcut
+		return nil
 	}
 	if s.MayRemove == nil {
 		s.MayRemove, s.Keeper = untouchedBy(drift), filepath.Join(s.destination, realm.SnapDir, base.Destination.Name)
 	}
-	if s.Suspect != nil { // Whoever asks for contents to be compared means all of them.
+	return &knownChanges{earlier, changes, drift}
+}
+
+// copyChanges applies the source's diff, if the destination is still what it last received.
+// It returns the name of that snapshot. Otherwise it tells the copier what it has learnt.
+func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ error) {
+	known := s.learnChanges(h)
+	if known == nil || s.Suspect != nil { // Whoever asks for contents to be compared means all of them.
 		return "", errNoShortcut
 	}
-	s.Nearby = s.findRestored(ctx, changes, earlier)
-	if len(drift) == 0 {
-		if err := s.Apply(ctx, planOf(changes)); !errors.Is(err, copier.ErrNotApplied) {
-			return base.Destination.Name, err
+	s.Nearby = s.findRestored(ctx, known.source, known.earlier)
+	if len(known.drift) == 0 {
+		if err := s.Apply(ctx, planOf(known.source)); !errors.Is(err, copier.ErrNotApplied) {
+			return known.earlier[len(known.earlier)-1].Destination.Name, err
 		}
 	} else if s.Keeper == "" { // That goes by the old paths.
-		s.renameDirs(ctx, changes, drift)
+		s.renameDirs(ctx, known.source, known.drift)
 	}
-	s.Suspect = suspectsOf(slices.Concat(changes, drift)).has
+	s.Suspect = known.suspects().has
 	return "", errNoShortcut
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -91,7 +90,7 @@ func (s *Send) reserve(h History) error {
 	if s.OnReserved != nil {
 		s.OnReserved()
 	}
-	if known == guarded || known == pristine || known == unguarded && !s.marker.Reserves {
+	if known == guarded || known == pristine {
 		return nil
 	}
 	if known == unchecked && s.KeepAs == "" {
@@ -104,10 +103,6 @@ func (s *Send) reserve(h History) error {
 	switch empty, err := isEmpty(s.destination); {
 	case err != nil:
 		return err
-	case !s.marker.Reserves && !s.Persistent: // Nobody resumes it, and a render node could not delete the marker.
-		return nil
-	case !s.marker.Reserves:
-		return s.mark(s.marker, unguarded)
 	case empty:
 		return s.mark(s.marker, pristine)
 	}
@@ -149,13 +144,8 @@ func (s *Send) release() error {
 	if s.marker = (client.Snapshot{}); marker.Sequence == 0 {
 		return nil
 	}
-	if err := control.DeleteSnapshot(s.receiver.Entrance(), marker); err != nil && !errors.Is(err, syscall.ENOENT) && marker.Reserves {
+	if err := control.DeleteSnapshot(s.destination, marker); err != nil && !errors.Is(err, syscall.ENOENT) {
 		return fmt.Errorf("the destination stays reserved until its snapshot %q is deleted: %w", marker.Name, err)
 	}
 	return nil
-}
-
-func isEmpty(dir string) (bool, error) {
-	entries, err := os.ReadDir(dir)
-	return len(entries) == 0, err
 }

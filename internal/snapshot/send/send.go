@@ -41,6 +41,8 @@ type Result struct {
 	NotTaken string `json:"not_taken,omitempty"`
 	// Kept is the snapshot that has what the destination had of its own. It is set even with an error.
 	Kept string `json:"kept,omitempty"`
+	// KeptIn lists the directories that have that snapshot: the destination, or mounts of realmfs within it.
+	KeptIn []string `json:"kept_in,omitempty"`
 	// SetAside, likewise, is where directories have gone that had snapshots of their own, and that the source lacks.
 	SetAside string `json:"set_aside,omitempty"`
 }
@@ -59,6 +61,7 @@ type Send struct {
 	OnReady    func(kept string)
 
 	source, destination string
+	wasMissing          bool // Open has made the destination, unless this is a dry run.
 
 	// The rest is set only if a snapshot is being sent.
 	liveDir  string          // The directory whose snapshot it is.
@@ -76,6 +79,7 @@ func Open(source, destination string, options copier.Options) (s *Send, err erro
 		return nil, err
 	}
 	s, options.VolumeOf = &Send{source: source, destination: destination}, clusterOf
+	s.wasMissing = isMissing(destination)
 	if s.Copier, err = copier.Open(source, destination, options); err != nil {
 		return nil, err
 	}
@@ -88,6 +92,9 @@ func Open(source, destination string, options copier.Options) (s *Send, err erro
 
 // examine finds out which sides are in realmfs.
 func (s *Send) examine() (err error) {
+	if s.DryRun && s.wasMissing {
+		return nil
+	}
 	if s.SourceMarks, err = marksOf(s.source, closePatience); err != nil {
 		return err
 	}
@@ -99,7 +106,10 @@ func (s *Send) examine() (err error) {
 		return nil
 	}
 	s.NoReadAhead = syscall.O_DIRECT | syscall.O_RSYNC
-	return s.findSnapshot()
+	if err := s.findSnapshot(); err != nil {
+		return err
+	}
+	return s.inheritRules()
 }
 
 // findSnapshot leaves s.snapshot unset unless the source is the top of one.
@@ -121,16 +131,16 @@ func (s *Send) findSnapshot() error {
 // Run takes no snapshot unless the destination has become equal to the source.
 func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	if s.snapshot.Sequence == 0 {
-		return result, s.Copy(ctx)
+		return s.copyPlainly(ctx)
 	}
 	history, err := ReadHistory(s.liveDir, s.destination)
 	if err != nil {
 		return result, err
 	}
-	name, origin := cmp.Or(s.Name, s.snapshot.OwnName()), history.Source.originOf(s.snapshot)
-	same := slices.IndexFunc(history.Destination.Snapshots, func(taken client.Snapshot) bool { return taken.Name == name })
-	if same >= 0 && history.Destination.originOf(history.Destination.Snapshots[same]) != origin {
-		return result, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, name)
+	name, origin := s.copyName(), history.Source.originOf(s.snapshot)
+	exists, err := s.hasCopy(history)
+	if err != nil {
+		return result, err
 	}
 
 	if s.receiver, err = control.OpenReceiver(s.destination); err != nil {
@@ -138,25 +148,34 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	}
 	defer s.receiver.Close()
 	if result.Since, err = s.transfer(ctx, history); err == nil {
-		err = s.conclude(&result, history, name, origin, same >= 0)
+		err = s.conclude(&result, history, name, origin, exists)
 	}
 	if !s.Persistent {
 		s.dropKeptIfUnharmed()
 		err = errors.Join(err, s.release())
 	}
 	result.Kept, result.SetAside = s.kept.Name, s.aside
+	if result.Kept != "" {
+		result.KeptIn = []string{s.destination}
+	}
 	return result, err
+}
+
+func (s *Send) copyName() string { return cmp.Or(s.Name, s.snapshot.OwnName()) }
+
+// hasCopy reports whether the destination has the snapshot already. It fails if another has the name.
+func (s *Send) hasCopy(h History) (bool, error) {
+	same := slices.IndexFunc(h.Destination.Snapshots, func(taken client.Snapshot) bool { return taken.Name == s.copyName() })
+	if same >= 0 && h.Destination.originOf(h.Destination.Snapshots[same]) != h.Source.originOf(s.snapshot) {
+		return false, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, s.copyName())
+	}
+	return same >= 0, nil
 }
 
 // transfer makes the live tree equal. It returns the earlier snapshot, if only the changes since then were looked at.
 func (s *Send) transfer(ctx context.Context, history History) (since string, err error) {
 	if err := s.reserve(history); err != nil {
 		return "", err
-	}
-	if entrance := s.receiver.Entrance(); entrance != s.destination {
-		if err := s.EnterBy(entrance); err != nil {
-			return "", err
-		}
 	}
 	if s.OnReady != nil {
 		s.OnReady(s.kept.Name)
@@ -180,7 +199,7 @@ func (s *Send) conclude(result *Result, h History, name string, origin uint64, e
 		}
 		s.marker = client.Snapshot{}
 	}
-	if result.Snapshot = name; s.Persistent && s.marker.Reserves {
+	if result.Snapshot = name; s.Persistent && s.marker.Sequence != 0 {
 		if changes, err := s.ownChanges(h); err != nil || len(changes) > 0 { // Files that were made again differ from the copy's.
 			return s.giveUp()
 		}

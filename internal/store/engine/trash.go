@@ -29,16 +29,19 @@ type trash struct {
 	since  map[ID]uint64 // Unix seconds.
 	blobs  map[blobID]*trashUse
 	groups map[uint32]int64 // The bytes that only the trash uses.
+	// headers has, by group, those of the blobs that only the trash uses.
+	headers map[uint32]int64
 }
 
 // trashUse is the trash's part in a blob.
 type trashUse struct {
-	users [maxBlocks]uint32
-	bytes int64 // Of the blocks that have no other users.
+	users  [maxBlocks]uint32
+	bytes  int64 // Of the blocks that have no other users.
+	header int64 // Zero unless those are all that the blob has left.
 }
 
 func newTrash() trash {
-	return trash{since: map[ID]uint64{}, blobs: map[blobID]*trashUse{}, groups: map[uint32]int64{}}
+	return trash{since: map[ID]uint64{}, blobs: map[blobID]*trashUse{}, groups: map[uint32]int64{}, headers: map[uint32]int64{}}
 }
 
 func trashKey(since uint64, id ID) []byte {
@@ -116,7 +119,14 @@ func (t *trash) measure(id blobID, b *blob) {
 	if t.groups[group] += bytes - use.bytes; t.groups[group] == 0 {
 		delete(t.groups, group)
 	}
-	if use.bytes = bytes; *use == (trashUse{}) {
+	var header int64
+	if alone != 0 && alone == b.live() {
+		header = int64(b.header)
+	}
+	if t.headers[group] += header - use.header; t.headers[group] == 0 {
+		delete(t.headers, group)
+	}
+	if use.bytes, use.header = bytes, header; *use == (trashUse{}) {
 		delete(t.blobs, id)
 	}
 }
@@ -163,6 +173,13 @@ func (e *Engine) Restore(ids []ID) (restored []ID, err error) {
 
 // HasTrash reports whether any version is in the trash.
 func (e *Engine) HasTrash() bool { return e.trashCount() > 0 }
+
+// HasOnlyTrash reports whether a group has versions here, and all of them are in the trash.
+func (e *Engine) HasOnlyTrash(group uint32) bool {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return e.groupSizes[group] > 0 && e.groupSizes[group] == e.trash.groups[group]+e.trash.headers[group]
+}
 
 func (e *Engine) trashCount() int {
 	e.mu.RLock()

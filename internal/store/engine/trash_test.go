@@ -33,10 +33,17 @@ func TestTheTrashCountsAsNoCopyUntilItIsRestored(t *testing.T) {
 	patch := r.write(base, 4*blockSize, 4*blockSize, Range{0, blockSize})
 	must(t, r.Trash([]ID{patch}))
 	r.wantBytes(4*blockSize, blockSize)
+	if r.HasOnlyTrash(1) {
+		t.Fatal("the base counts as trash")
+	}
 	r.drop(base)
 	r.wantBytes(0, 4*blockSize)
+	before := r.HasOnlyTrash(1)
 	r.close()
 	r.open()
+	if !before || !r.HasOnlyTrash(1) {
+		t.Fatal("the group seems to have more than trash")
+	}
 	r.wantBytes(0, 4*blockSize)
 	sound, _ := r.Sound(patch)
 	if held, _ := r.List(ID{}, LastOf(1), math.MaxInt); sound || len(held) > 0 || r.Stats().Versions != 0 || r.GroupSizes()[1] >= blockSize {
@@ -44,7 +51,9 @@ func TestTheTrashCountsAsNoCopyUntilItIsRestored(t *testing.T) {
 	}
 
 	_, err := r.Restore([]ID{base, patch})
-	must(t, err)
+	if must(t, err); r.HasOnlyTrash(1) {
+		t.Fatal("what was restored counts as trash")
+	}
 	r.crash()
 	r.wantBytes(4*blockSize, 0)
 	r.check()

@@ -532,12 +532,6 @@ type StoreNote struct {
 	Revoked       []uint64               `protobuf:"fixed64,3,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                          // Every credential that any roster has listed, sorted.
 	RosterVersion uint64                 `protobuf:"varint,4,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // The highest that a restored cluster has had.
 	Levels        *Levels                `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`                                   // The highest that any roster has had.
-	// While a recovery is pending: the timeline's list. The data of other backups is kept, but is not repaired.
-	Repaired *Backups `protobuf:"bytes,950,opt,name=repaired,proto3" json:"repaired,omitempty"`
-	// The list with which this disk began, if a recovery was pending then. It never got the data of older backups that are not in it.
-	First *Backups `protobuf:"bytes,951,opt,name=first,proto3" json:"first,omitempty"`
-	// While a recovery is pending, on a disk from before it: the addresses of the stores that had duties when this one first heard of it.
-	Holders       []string `protobuf:"bytes,952,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,27 +597,6 @@ func (x *StoreNote) GetRosterVersion() uint64 {
 func (x *StoreNote) GetLevels() *Levels {
 	if x != nil {
 		return x.Levels
-	}
-	return nil
-}
-
-func (x *StoreNote) GetRepaired() *Backups {
-	if x != nil {
-		return x.Repaired
-	}
-	return nil
-}
-
-func (x *StoreNote) GetFirst() *Backups {
-	if x != nil {
-		return x.First
-	}
-	return nil
-}
-
-func (x *StoreNote) GetHolders() []string {
-	if x != nil {
-		return x.Holders
 	}
 	return nil
 }
@@ -848,16 +821,13 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x03(\v2\x1c.realmfs.BackupManifest.PartR\x05parts\x1a4\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\xaf\x02\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\xc4\x01\n" +
 	"\tStoreNote\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12*\n" +
 	"\abackups\x18\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\x12\x18\n" +
 	"\arevoked\x18\x03 \x03(\x06R\arevoked\x12%\n" +
 	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\x12(\n" +
-	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\x12-\n" +
-	"\brepaired\x18\xb6\a \x01(\v2\x10.realmfs.BackupsR\brepaired\x12'\n" +
-	"\x05first\x18\xb7\a \x01(\v2\x10.realmfs.BackupsR\x05first\x12\x19\n" +
-	"\aholders\x18\xb8\a \x03(\tR\aholders\"[\n" +
+	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levelsJ\x06\b\xb6\a\x10\xb9\a\"[\n" +
 	"\tRetention\x12\x1a\n" +
 	"\bversions\x18\x01 \x01(\x04R\bversions\x12\x18\n" +
 	"\aexpired\x18\x02 \x01(\bR\aexpired\x12\x18\n" +
@@ -898,13 +868,11 @@ var file_backup_proto_depIdxs = []int32{
 	9,  // 4: realmfs.BackupManifest.parts:type_name -> realmfs.BackupManifest.Part
 	1,  // 5: realmfs.StoreNote.backups:type_name -> realmfs.Backups
 	11, // 6: realmfs.StoreNote.levels:type_name -> realmfs.Levels
-	1,  // 7: realmfs.StoreNote.repaired:type_name -> realmfs.Backups
-	1,  // 8: realmfs.StoreNote.first:type_name -> realmfs.Backups
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -34,19 +34,26 @@ const (
 	Deed_CLONE           Deed_Action = 5
 	Deed_ADD_SCHEDULE    Deed_Action = 6
 	Deed_REMOVE_SCHEDULE Deed_Action = 7
+	// From level 4 on. The take's name is in `snapshot`.
+	Deed_BEGIN_TAKE     Deed_Action = 20
+	Deed_CANCEL_TAKE    Deed_Action = 21
+	Deed_ACCEPT_BY_HAND Deed_Action = 22
 )
 
 // Enum value maps for Deed_Action.
 var (
 	Deed_Action_name = map[int32]string{
-		0: "CREATE",
-		1: "DELETE",
-		2: "HOLD",
-		3: "RELEASE",
-		4: "ROLLBACK",
-		5: "CLONE",
-		6: "ADD_SCHEDULE",
-		7: "REMOVE_SCHEDULE",
+		0:  "CREATE",
+		1:  "DELETE",
+		2:  "HOLD",
+		3:  "RELEASE",
+		4:  "ROLLBACK",
+		5:  "CLONE",
+		6:  "ADD_SCHEDULE",
+		7:  "REMOVE_SCHEDULE",
+		20: "BEGIN_TAKE",
+		21: "CANCEL_TAKE",
+		22: "ACCEPT_BY_HAND",
 	}
 	Deed_Action_value = map[string]int32{
 		"CREATE":          0,
@@ -57,6 +64,9 @@ var (
 		"CLONE":           5,
 		"ADD_SCHEDULE":    6,
 		"REMOVE_SCHEDULE": 7,
+		"BEGIN_TAKE":      20,
+		"CANCEL_TAKE":     21,
+		"ACCEPT_BY_HAND":  22,
 	}
 )
 
@@ -1489,7 +1499,7 @@ const file_keeping_proto_rawDesc = "" +
 	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x12'\n" +
 	"\x0fp50_nanoseconds\x18\x03 \x01(\x03R\x0ep50Nanoseconds\x12'\n" +
-	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99Nanoseconds\"\xb7\x04\n" +
+	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99Nanoseconds\"\xed\x04\n" +
 	"\x04Deed\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12,\n" +
@@ -1510,7 +1520,7 @@ const file_keeping_proto_rawDesc = "" +
 	"\bposition\x18\x0e \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"source_dir\x18\x0f \x01(\x04R\tsourceDir\x12\x16\n" +
-	"\x06within\x18\x10 \x03(\x04R\x06within\"w\n" +
+	"\x06within\x18\x10 \x03(\x04R\x06within\"\xac\x01\n" +
 	"\x06Action\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x00\x12\n" +
@@ -1521,7 +1531,11 @@ const file_keeping_proto_rawDesc = "" +
 	"\bROLLBACK\x10\x04\x12\t\n" +
 	"\x05CLONE\x10\x05\x12\x10\n" +
 	"\fADD_SCHEDULE\x10\x06\x12\x13\n" +
-	"\x0fREMOVE_SCHEDULE\x10\aB\a\n" +
+	"\x0fREMOVE_SCHEDULE\x10\a\x12\x0e\n" +
+	"\n" +
+	"BEGIN_TAKE\x10\x14\x12\x0f\n" +
+	"\vCANCEL_TAKE\x10\x15\x12\x12\n" +
+	"\x0eACCEPT_BY_HAND\x10\x16B\a\n" +
 	"\x05_user\"\"\n" +
 	"\fDeedsRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\"E\n" +

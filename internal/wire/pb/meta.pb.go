@@ -81,7 +81,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39, 0}
+	return file_meta_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -1031,12 +1031,13 @@ type FollowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Applied       uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	Seeded        *Seed_Mark             `protobuf:"bytes,3,opt,name=seeded,proto3" json:"seeded,omitempty"`                                 // How far a new shard is with its starting state.
+	Seeded        *SeedMark              `protobuf:"bytes,3,opt,name=seeded,proto3" json:"seeded,omitempty"`                                 // How far a new shard is with its starting state.
 	AppliedTime   int64                  `protobuf:"varint,140,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"` // Of that event, or 0. It tells two histories apart.
 	Lost          bool                   `protobuf:"varint,141,opt,name=lost,proto3" json:"lost,omitempty"`                                  // As in ShardStanding.
 	RollCall      []uint64               `protobuf:"varint,270,rep,packed,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`   // Orphans wait until these sessions have said which files they have open.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	Vouched       *LogPoint              `protobuf:"bytes,148,opt,name=vouched,proto3" json:"vouched,omitempty"` // The last Events.seen, if the shard's log has it, or else the last request's point.
+	Patient       bool                   `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`  // Events that do not concern the shard may wait for others. See timeline/patient.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,7 +1086,7 @@ func (x *FollowRequest) GetApplied() uint64 {
 	return 0
 }
 
-func (x *FollowRequest) GetSeeded() *Seed_Mark {
+func (x *FollowRequest) GetSeeded() *SeedMark {
 	if x != nil {
 		return x.Seeded
 	}
@@ -1125,6 +1126,13 @@ func (x *FollowRequest) GetVouched() *LogPoint {
 		return x.Vouched
 	}
 	return nil
+}
+
+func (x *FollowRequest) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 type Events struct {
@@ -1215,8 +1223,8 @@ func (x *Events) GetSeen() *LogPoint {
 // events up to a position.
 type Seed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *Seed_Mark             `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // Without a key, the shard begins again.
-	To            *Seed_Mark             `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`     // Without a key, the state is complete.
+	From          *SeedMark              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // Without a key, the shard begins again.
+	To            *SeedMark              `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`     // Without a key, the state is complete.
 	Dirs          []*Decision_Move       `protobuf:"bytes,3,rep,name=dirs,proto3" json:"dirs,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Sessions      []*Seed_Session        `protobuf:"bytes,5,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -1258,14 +1266,14 @@ func (*Seed) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Seed) GetFrom() *Seed_Mark {
+func (x *Seed) GetFrom() *SeedMark {
 	if x != nil {
 		return x.From
 	}
 	return nil
 }
 
-func (x *Seed) GetTo() *Seed_Mark {
+func (x *Seed) GetTo() *SeedMark {
 	if x != nil {
 		return x.To
 	}
@@ -1321,6 +1329,59 @@ func (x *Seed) GetLevel() int32 {
 	return 0
 }
 
+// SeedMark is the boundary between two pages of a Seed.
+type SeedMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // The timeline's, at which the next page starts.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedMark) Reset() {
+	*x = SeedMark{}
+	mi := &file_meta_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedMark) ProtoMessage() {}
+
+func (x *SeedMark) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedMark.ProtoReflect.Descriptor instead.
+func (*SeedMark) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SeedMark) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *SeedMark) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // Milestone is reached when all these shards have applied the position.
 type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,7 +1394,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1406,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1419,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Milestone) GetPosition() uint64 {
@@ -1391,7 +1452,7 @@ type AlertRequest struct {
 
 func (x *AlertRequest) Reset() {
 	*x = AlertRequest{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1464,7 @@ func (x *AlertRequest) String() string {
 func (*AlertRequest) ProtoMessage() {}
 
 func (x *AlertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1477,7 @@ func (x *AlertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlertRequest.ProtoReflect.Descriptor instead.
 func (*AlertRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AlertRequest) GetHeader() *Header {
@@ -1435,7 +1496,7 @@ type ImpendingRequest struct {
 
 func (x *ImpendingRequest) Reset() {
 	*x = ImpendingRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1508,7 @@ func (x *ImpendingRequest) String() string {
 func (*ImpendingRequest) ProtoMessage() {}
 
 func (x *ImpendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1521,7 @@ func (x *ImpendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImpendingRequest.ProtoReflect.Descriptor instead.
 func (*ImpendingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImpendingRequest) GetShard() uint32 {
@@ -1480,7 +1541,7 @@ type ImpendingReply struct {
 
 func (x *ImpendingReply) Reset() {
 	*x = ImpendingReply{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1553,7 @@ func (x *ImpendingReply) String() string {
 func (*ImpendingReply) ProtoMessage() {}
 
 func (x *ImpendingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1566,7 @@ func (x *ImpendingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImpendingReply.ProtoReflect.Descriptor instead.
 func (*ImpendingReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImpendingReply) GetPosition() uint64 {
@@ -1536,7 +1597,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1609,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1622,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FlushRequest) GetHeader() *Header {
@@ -1593,10 +1654,11 @@ func (x *FlushRequest) GetCloser() uint64 {
 }
 
 type TimelineCommand struct {
-	state   protoimpl.MessageState   `protogen:"open.v1"`
-	Time    int64                    `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Caller  *Holder                  `protobuf:"bytes,70,opt,name=caller,proto3" json:"caller,omitempty"`    // Unset for the timeline's own commands.
-	Alerted *TimelineCommand_Alerted `protobuf:"bytes,780,opt,name=alerted,proto3" json:"alerted,omitempty"` // From level 3 on. If it is set, the command takes no snapshot that has any other shard.
+	state     protoimpl.MessageState   `protogen:"open.v1"`
+	Time      int64                    `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Caller    *Holder                  `protobuf:"bytes,70,opt,name=caller,proto3" json:"caller,omitempty"`                          // Unset for the timeline's own commands.
+	Alerted   *TimelineCommand_Alerted `protobuf:"bytes,780,opt,name=alerted,proto3" json:"alerted,omitempty"`                       // From level 3 on. If it is set, the command takes no snapshot that has any other shard.
+	LostMoves bool                     `protobuf:"varint,940,opt,name=lost_moves,json=lostMoves,proto3" json:"lost_moves,omitempty"` // With a raise to level 4: see TimelineTotals.lost_moves_until.
 	// Types that are valid to be assigned to What:
 	//
 	//	*TimelineCommand_Open
@@ -1618,6 +1680,9 @@ type TimelineCommand struct {
 	//	*TimelineCommand_HoldPins
 	//	*TimelineCommand_ReleasePins
 	//	*TimelineCommand_BreakPin
+	//	*TimelineCommand_Take
+	//	*TimelineCommand_RenewInputs
+	//	*TimelineCommand_ExpireInputs
 	//	*TimelineCommand_Recovery
 	//	*TimelineCommand_AbortRestore
 	//	*TimelineCommand_DiscardRestore
@@ -1635,7 +1700,7 @@ type TimelineCommand struct {
 
 func (x *TimelineCommand) Reset() {
 	*x = TimelineCommand{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1712,7 @@ func (x *TimelineCommand) String() string {
 func (*TimelineCommand) ProtoMessage() {}
 
 func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1725,7 @@ func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand.ProtoReflect.Descriptor instead.
 func (*TimelineCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TimelineCommand) GetTime() int64 {
@@ -1682,6 +1747,13 @@ func (x *TimelineCommand) GetAlerted() *TimelineCommand_Alerted {
 		return x.Alerted
 	}
 	return nil
+}
+
+func (x *TimelineCommand) GetLostMoves() bool {
+	if x != nil {
+		return x.LostMoves
+	}
+	return false
 }
 
 func (x *TimelineCommand) GetWhat() isTimelineCommand_What {
@@ -1862,6 +1934,33 @@ func (x *TimelineCommand) GetBreakPin() uint64 {
 	return 0
 }
 
+func (x *TimelineCommand) GetTake() *TakeRequest {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Take); ok {
+			return x.Take
+		}
+	}
+	return nil
+}
+
+func (x *TimelineCommand) GetRenewInputs() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_RenewInputs); ok {
+			return x.RenewInputs
+		}
+	}
+	return 0
+}
+
+func (x *TimelineCommand) GetExpireInputs() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_ExpireInputs); ok {
+			return x.ExpireInputs
+		}
+	}
+	return 0
+}
+
 func (x *TimelineCommand) GetRecovery() *RecoveryStep {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Recovery); ok {
@@ -2032,6 +2131,18 @@ type TimelineCommand_BreakPin struct {
 	BreakPin uint64 `protobuf:"varint,322,opt,name=break_pin,json=breakPin,proto3,oneof"`
 }
 
+type TimelineCommand_Take struct {
+	Take *TakeRequest `protobuf:"bytes,330,opt,name=take,proto3,oneof"` // From level 4 on, as are the next two, which name a take.
+}
+
+type TimelineCommand_RenewInputs struct {
+	RenewInputs uint64 `protobuf:"fixed64,331,opt,name=renew_inputs,json=renewInputs,proto3,oneof"`
+}
+
+type TimelineCommand_ExpireInputs struct {
+	ExpireInputs uint64 `protobuf:"fixed64,332,opt,name=expire_inputs,json=expireInputs,proto3,oneof"` // Ignored unless their time is over.
+}
+
 type TimelineCommand_Recovery struct {
 	Recovery *RecoveryStep `protobuf:"bytes,140,opt,name=recovery,proto3,oneof"`
 }
@@ -2110,6 +2221,12 @@ func (*TimelineCommand_ReleasePins) isTimelineCommand_What() {}
 
 func (*TimelineCommand_BreakPin) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Take) isTimelineCommand_What() {}
+
+func (*TimelineCommand_RenewInputs) isTimelineCommand_What() {}
+
+func (*TimelineCommand_ExpireInputs) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Recovery) isTimelineCommand_What() {}
 
 func (*TimelineCommand_AbortRestore) isTimelineCommand_What() {}
@@ -2142,7 +2259,7 @@ type FlushProgress struct {
 
 func (x *FlushProgress) Reset() {
 	*x = FlushProgress{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2271,7 @@ func (x *FlushProgress) String() string {
 func (*FlushProgress) ProtoMessage() {}
 
 func (x *FlushProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2284,7 @@ func (x *FlushProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushProgress.ProtoReflect.Descriptor instead.
 func (*FlushProgress) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FlushProgress) GetSession() uint64 {
@@ -2203,7 +2320,7 @@ type ShardSighting struct {
 
 func (x *ShardSighting) Reset() {
 	*x = ShardSighting{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2332,7 @@ func (x *ShardSighting) String() string {
 func (*ShardSighting) ProtoMessage() {}
 
 func (x *ShardSighting) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2345,7 @@ func (x *ShardSighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSighting.ProtoReflect.Descriptor instead.
 func (*ShardSighting) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardSighting) GetShard() uint32 {
@@ -2284,7 +2401,7 @@ type TimelineTotals struct {
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2413,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2426,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TimelineTotals) GetLostMovesUntil() uint64 {
@@ -2494,7 +2611,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2623,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2636,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -2584,7 +2701,7 @@ type TimelineDir struct {
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2713,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2726,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -2696,7 +2813,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2825,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2838,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetSession() uint64 {
@@ -2774,7 +2891,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2903,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2916,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RestoreRecord) GetSnapshot() *Snapshot {
@@ -2858,7 +2975,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2987,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3000,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -2957,7 +3074,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3086,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3099,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -3359,7 +3476,7 @@ type ShardTotals struct {
 	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
 	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                            // In the Raft log, of the last command applied.
 	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                         // It rises whenever a rollback voids a lease.
-	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                          // While a new shard takes in its starting state.
+	Seeded         *SeedMark              `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                          // While a new shard takes in its starting state.
 	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                              // See Recovery.
 	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                        // The crew's Era.number, when a leader last looked.
 	EventTime      int64                  `protobuf:"varint,142,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"` // Of the event at `position`, or 0.
@@ -3383,7 +3500,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3512,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3525,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -3481,7 +3598,7 @@ func (x *ShardTotals) GetVoided() uint64 {
 	return 0
 }
 
-func (x *ShardTotals) GetSeeded() *Seed_Mark {
+func (x *ShardTotals) GetSeeded() *SeedMark {
 	if x != nil {
 		return x.Seeded
 	}
@@ -3613,16 +3730,20 @@ type Vacancy struct {
 	EarlierSize   uint64                 `protobuf:"varint,768,opt,name=earlier_size,json=earlierSize,proto3" json:"earlier_size,omitempty"`       // For the next file.
 	MovedOut      bool                   `protobuf:"varint,767,opt,name=moved_out,json=movedOut,proto3" json:"moved_out,omitempty"`                // It has got another name, or is a directory of which that holds for all that it had.
 	// A shard's own files leave none of these.
-	Time          int64         `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
-	Forerunners   []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"`                     // For the next directory.
-	OwnRemovals   uint32        `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
+	Time        int64         `protobuf:"varint,762,opt,name=time,proto3" json:"time,omitempty"`                                  // Of the removal.
+	Forerunners []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"`                     // For the next directory.
+	OwnRemovals uint32        `protobuf:"varint,764,opt,name=own_removals,json=ownRemovals,proto3" json:"own_removals,omitempty"` // Those of the directory that leaves it.
+	// From level 4 on these stand for the counts, sizes and times above.
+	Displaced     int64 `protobuf:"varint,1400,opt,name=displaced,proto3" json:"displaced,omitempty"` // When the newest finished contents were written that the name has had.
+	Reused        int64 `protobuf:"varint,1401,opt,name=reused,proto3" json:"reused,omitempty"`       // That of the inode which has left, in case it comes back.
+	Renamed       bool  `protobuf:"varint,1402,opt,name=renamed,proto3" json:"renamed,omitempty"`     // It has left for an unrelated name.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3755,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3768,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Vacancy) GetNumber() uint64 {
@@ -3734,6 +3855,27 @@ func (x *Vacancy) GetOwnRemovals() uint32 {
 	return 0
 }
 
+func (x *Vacancy) GetDisplaced() int64 {
+	if x != nil {
+		return x.Displaced
+	}
+	return 0
+}
+
+func (x *Vacancy) GetReused() int64 {
+	if x != nil {
+		return x.Reused
+	}
+	return 0
+}
+
+func (x *Vacancy) GetRenamed() bool {
+	if x != nil {
+		return x.Renamed
+	}
+	return false
+}
+
 // Vacancy tells what a free name in a directory was left with. Without a name, it tells what an inode would leave.
 type VacancyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3746,7 +3888,7 @@ type VacancyRequest struct {
 
 func (x *VacancyRequest) Reset() {
 	*x = VacancyRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3900,7 @@ func (x *VacancyRequest) String() string {
 func (*VacancyRequest) ProtoMessage() {}
 
 func (x *VacancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3913,7 @@ func (x *VacancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacancyRequest.ProtoReflect.Descriptor instead.
 func (*VacancyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VacancyRequest) GetHeader() *Header {
@@ -3808,7 +3950,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3962,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3975,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -3881,7 +4023,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +4035,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +4048,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3941,7 +4083,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4095,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4108,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -4175,7 +4317,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4329,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4342,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -4267,7 +4409,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4421,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4434,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -4354,7 +4496,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4508,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4521,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -4449,7 +4591,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4603,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4616,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -4524,7 +4666,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4536,7 +4678,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4549,7 +4691,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -4663,7 +4805,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4817,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4830,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -4732,7 +4874,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +4886,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4899,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -4807,7 +4949,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +4961,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +4974,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -4865,7 +5007,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +5019,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +5032,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -4911,7 +5053,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +5065,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5078,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -4967,7 +5109,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4979,7 +5121,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4992,7 +5134,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -5041,7 +5183,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5195,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +5242,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5254,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5154,7 +5296,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5308,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5369,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5381,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5321,7 +5463,7 @@ type Part_Tag struct {
 
 func (x *Part_Tag) Reset() {
 	*x = Part_Tag{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5475,7 @@ func (x *Part_Tag) String() string {
 func (*Part_Tag) ProtoMessage() {}
 
 func (x *Part_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,58 +5503,6 @@ func (x *Part_Tag) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
-}
-
-type Seed_Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // The timeline's, at which the next page starts.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Seed_Mark) Reset() {
-	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[50]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Seed_Mark) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Seed_Mark) ProtoMessage() {}
-
-func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Seed_Mark.ProtoReflect.Descriptor instead.
-func (*Seed_Mark) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12, 0}
-}
-
-func (x *Seed_Mark) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Seed_Mark) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
 }
 
 type Seed_Session struct {
@@ -5451,7 +5541,7 @@ func (x *Seed_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed_Session.ProtoReflect.Descriptor instead.
 func (*Seed_Session) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12, 1}
+	return file_meta_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Seed_Session) GetId() uint64 {
@@ -5510,7 +5600,7 @@ func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Replan.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Replan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 0}
+	return file_meta_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *TimelineCommand_Replan) GetBase() uint64 {
@@ -5564,7 +5654,7 @@ func (x *TimelineCommand_Leaving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Leaving.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Leaving) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 1}
+	return file_meta_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *TimelineCommand_Leaving) GetShard() uint32 {
@@ -5622,7 +5712,7 @@ func (x *TimelineCommand_Alerted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Alerted.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Alerted) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 2}
+	return file_meta_proto_rawDescGZIP(), []int{19, 2}
 }
 
 func (x *TimelineCommand_Alerted) GetShards() []uint32 {
@@ -5669,7 +5759,7 @@ func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Branches.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Branches) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 0}
+	return file_meta_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *TimelineDir_Branches) GetHeight() uint32 {
@@ -5722,7 +5812,7 @@ func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 1}
+	return file_meta_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *TimelineDir_Move) GetPosition() uint64 {
@@ -5775,7 +5865,7 @@ func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move_Stay.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move_Stay) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 1, 0}
+	return file_meta_proto_rawDescGZIP(), []int{24, 1, 0}
 }
 
 func (x *TimelineDir_Move_Stay) GetWithin() uint64 {
@@ -5797,12 +5887,13 @@ type ShardCommand_Acquire struct {
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Claim         uint64                 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
-	WriteBack     bool                   `protobuf:"varint,4,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // See AcquireRequest,
-	Announce      uint64                 `protobuf:"varint,5,opt,name=announce,proto3" json:"announce,omitempty"`                    // also for this
-	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // and this.
-	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // As in AcquireRequest.
-	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                   // That the client had heard of.
-	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                 // As in Step.
+	WriteBack     bool                   `protobuf:"varint,4,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"`   // See AcquireRequest,
+	Announce      uint64                 `protobuf:"varint,5,opt,name=announce,proto3" json:"announce,omitempty"`                      // also for this
+	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                            // and this.
+	OnlyReads     bool                   `protobuf:"varint,940,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"` // As in AcquireRequest.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                             // As in AcquireRequest.
+	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                     // That the client had heard of.
+	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                   // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5834,7 +5925,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 0}
+	return file_meta_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -5877,6 +5968,13 @@ func (x *ShardCommand_Acquire) GetMark() uint64 {
 		return x.Mark
 	}
 	return 0
+}
+
+func (x *ShardCommand_Acquire) GetOnlyReads() bool {
+	if x != nil {
+		return x.OnlyReads
+	}
+	return false
 }
 
 func (x *ShardCommand_Acquire) GetTag() uint64 {
@@ -5935,7 +6033,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 1}
+	return file_meta_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -5986,7 +6084,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 2}
+	return file_meta_proto_rawDescGZIP(), []int{28, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -6030,7 +6128,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 3}
+	return file_meta_proto_rawDescGZIP(), []int{28, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -6075,7 +6173,7 @@ func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 4}
+	return file_meta_proto_rawDescGZIP(), []int{28, 4}
 }
 
 func (x *ShardCommand_Void) GetRestore() uint64 {
@@ -6129,7 +6227,7 @@ func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_ListTerms.ProtoReflect.Descriptor instead.
 func (*ShardCommand_ListTerms) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 5}
+	return file_meta_proto_rawDescGZIP(), []int{28, 5}
 }
 
 func (x *ShardCommand_ListTerms) GetAdd() []uint64 {
@@ -6188,7 +6286,7 @@ func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reported.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reported) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 6}
+	return file_meta_proto_rawDescGZIP(), []int{28, 6}
 }
 
 func (x *ShardCommand_Reported) GetParts() []*ShardCommand_Reported_Part {
@@ -6235,7 +6333,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{28, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -6301,7 +6399,7 @@ func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reported_Part.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reported_Part) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 6, 0}
+	return file_meta_proto_rawDescGZIP(), []int{28, 6, 0}
 }
 
 func (x *ShardCommand_Reported_Part) GetShard() uint32 {
@@ -6353,7 +6451,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31, 0}
+	return file_meta_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -6411,7 +6509,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 0}
+	return file_meta_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -6505,7 +6603,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 1}
+	return file_meta_proto_rawDescGZIP(), []int{34, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -6554,7 +6652,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 2}
+	return file_meta_proto_rawDescGZIP(), []int{34, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetShelve() bool {
@@ -6598,7 +6696,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"meta.proto\x12\arealmfs\x1a\fbackup.proto\x1a\rerasure.proto\x1a\rkeeping.proto\x1a\n" +
-	"pins.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd2\x04\n" +
+	"pins.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\vtakes.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd2\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -6692,42 +6790,43 @@ const file_meta_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
 	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x1c\n" +
-	"\tovertaken\x18d \x03(\x04R\tovertaken\"\x9a\x02\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xb3\x02\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12*\n" +
-	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12\"\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12)\n" +
+	"\x06seeded\x18\x03 \x01(\v2\x11.realmfs.SeedMarkR\x06seeded\x12\"\n" +
 	"\fapplied_time\x18\x8c\x01 \x01(\x03R\vappliedTime\x12\x13\n" +
 	"\x04lost\x18\x8d\x01 \x01(\bR\x04lost\x12\x1c\n" +
 	"\troll_call\x18\x8e\x02 \x03(\x04R\brollCall\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12,\n" +
-	"\avouched\x18\x94\x01 \x01(\v2\x11.realmfs.LogPointR\avouched\"\xd6\x01\n" +
+	"\avouched\x18\x94\x01 \x01(\v2\x11.realmfs.LogPointR\avouched\x12\x18\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\xd6\x01\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\x12!\n" +
 	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\x12\x16\n" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12$\n" +
 	"\x03era\x18\x8c\x01 \x01(\v2\x11.realmfs.EraStartR\x03era\x12\x1b\n" +
 	"\bdiverged\x18\x8d\x01 \x01(\bR\bdiverged\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xf7\x03\n" +
-	"\x04Seed\x12&\n" +
-	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
-	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xbf\x03\n" +
+	"\x04Seed\x12%\n" +
+	"\x04from\x18\x01 \x01(\v2\x11.realmfs.SeedMarkR\x04from\x12!\n" +
+	"\x02to\x18\x02 \x01(\v2\x11.realmfs.SeedMarkR\x02to\x12*\n" +
 	"\x04dirs\x18\x03 \x03(\v2\x16.realmfs.Decision.MoveR\x04dirs\x12/\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x121\n" +
 	"\bsessions\x18\x05 \x03(\v2\x15.realmfs.Seed.SessionR\bsessions\x12$\n" +
 	"\x03map\x18\x06 \x03(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
 	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x14\n" +
-	"\x05level\x18n \x01(\x05R\x05level\x1a4\n" +
-	"\x04Mark\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x1af\n" +
+	"\x05level\x18n \x01(\x05R\x05level\x1af\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\adecided\x18\x02 \x03(\v2\x10.realmfs.AttemptR\adecided\x12\x1f\n" +
 	"\n" +
 	"credential\x18\x9a\x03 \x01(\x06R\n" +
-	"credential\"Z\n" +
+	"credential\"8\n" +
+	"\bSeedMark\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"Z\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x19\n" +
@@ -6743,11 +6842,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x17\n" +
 	"\x06recall\x18\xf6\x04 \x01(\bR\x06recall\x12\x17\n" +
-	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xe9\f\n" +
+	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\x84\x0e\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x12;\n" +
-	"\aalerted\x18\x8c\x06 \x01(\v2 .realmfs.TimelineCommand.AlertedR\aalerted\x121\n" +
+	"\aalerted\x18\x8c\x06 \x01(\v2 .realmfs.TimelineCommand.AlertedR\aalerted\x12\x1e\n" +
+	"\n" +
+	"lost_moves\x18\xac\a \x01(\bR\tlostMoves\x121\n" +
 	"\x04open\x18\x02 \x01(\v2\x1b.realmfs.OpenSessionRequestH\x00R\x04open\x12.\n" +
 	"\x03end\x18\x03 \x01(\v2\x1a.realmfs.EndSessionRequestH\x00R\x03end\x128\n" +
 	"\x06create\x18\x04 \x01(\v2\x1e.realmfs.CreateSnapshotRequestH\x00R\x06create\x128\n" +
@@ -6766,7 +6867,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x128\n" +
 	"\thold_pins\x18\xc0\x02 \x01(\v2\x18.realmfs.HoldPinsRequestH\x00R\bholdPins\x12$\n" +
 	"\frelease_pins\x18\xc1\x02 \x01(\x04H\x00R\vreleasePins\x12\x1e\n" +
-	"\tbreak_pin\x18\xc2\x02 \x01(\x04H\x00R\bbreakPin\x124\n" +
+	"\tbreak_pin\x18\xc2\x02 \x01(\x04H\x00R\bbreakPin\x12+\n" +
+	"\x04take\x18\xca\x02 \x01(\v2\x14.realmfs.TakeRequestH\x00R\x04take\x12$\n" +
+	"\frenew_inputs\x18\xcb\x02 \x01(\x06H\x00R\vrenewInputs\x12&\n" +
+	"\rexpire_inputs\x18\xcc\x02 \x01(\x06H\x00R\fexpireInputs\x124\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12%\n" +
 	"\rabort_restore\x18x \x01(\x04H\x00R\fabortRestore\x12)\n" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
@@ -6870,7 +6974,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xb6\x0f\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xd6\x0f\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -6898,7 +7002,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breported\x18\xf6\x04 \x01(\v2\x1e.realmfs.ShardCommand.ReportedH\x00R\breported\x12\x17\n" +
 	"\x05count\x18\xa2\x02 \x01(\rH\x00R\x05count\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
-	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xfe\x01\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\x9e\x02\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -6906,7 +7010,9 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"write_back\x18\x04 \x01(\bR\twriteBack\x12\x1a\n" +
 	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x13\n" +
-	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x10\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x1e\n" +
+	"\n" +
+	"only_reads\x18\xac\a \x01(\bR\tonlyReads\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x1a\n" +
 	"\bposition\x18( \x01(\x04R\bposition\x123\n" +
 	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1a0\n" +
@@ -6934,7 +7040,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\x04used\x18\x02 \x01(\v2\x0e.realmfs.QuotaR\x04usedB\x06\n" +
-	"\x04what\"\xae\x06\n" +
+	"\x04what\"\xad\x06\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -6946,8 +7052,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fneedless_clones\x18\xa0\x01 \x01(\x04R\x0eneedlessClones\x12&\n" +
 	"\x0eexpired_clones\x18\xa1\x01 \x01(\x04R\rexpiredClones\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
-	"\x06voided\x18( \x01(\x04R\x06voided\x12*\n" +
-	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12\x11\n" +
+	"\x06voided\x18( \x01(\x04R\x06voided\x12)\n" +
+	"\x06seeded\x18\x14 \x01(\v2\x11.realmfs.SeedMarkR\x06seeded\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x17\n" +
 	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\x12\x1e\n" +
 	"\n" +
@@ -6966,7 +7072,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
 	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
-	"\a_intact\"\x81\x03\n" +
+	"\a_intact\"\xd4\x03\n" +
 	"\aVacancy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -6979,7 +7085,13 @@ const file_meta_proto_rawDesc = "" +
 	"\tmoved_out\x18\xff\x05 \x01(\bR\bmovedOut\x12\x13\n" +
 	"\x04time\x18\xfa\x05 \x01(\x03R\x04time\x126\n" +
 	"\vforerunners\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\vforerunners\x12\"\n" +
-	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovalsJ\x06\b\xfb\x05\x10\xfc\x05\"_\n" +
+	"\fown_removals\x18\xfc\x05 \x01(\rR\vownRemovals\x12\x1d\n" +
+	"\tdisplaced\x18\xf8\n" +
+	" \x01(\x03R\tdisplaced\x12\x17\n" +
+	"\x06reused\x18\xf9\n" +
+	" \x01(\x03R\x06reused\x12\x19\n" +
+	"\arenamed\x18\xfa\n" +
+	" \x01(\bR\arenamedJ\x06\b\xfb\x05\x10\xfc\x05\"_\n" +
 	"\x0eVacancyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
@@ -7144,44 +7256,44 @@ var file_meta_proto_goTypes = []any{
 	(*FollowRequest)(nil),                  // 11: realmfs.FollowRequest
 	(*Events)(nil),                         // 12: realmfs.Events
 	(*Seed)(nil),                           // 13: realmfs.Seed
-	(*Milestone)(nil),                      // 14: realmfs.Milestone
-	(*AlertRequest)(nil),                   // 15: realmfs.AlertRequest
-	(*ImpendingRequest)(nil),               // 16: realmfs.ImpendingRequest
-	(*ImpendingReply)(nil),                 // 17: realmfs.ImpendingReply
-	(*FlushRequest)(nil),                   // 18: realmfs.FlushRequest
-	(*TimelineCommand)(nil),                // 19: realmfs.TimelineCommand
-	(*FlushProgress)(nil),                  // 20: realmfs.FlushProgress
-	(*ShardSighting)(nil),                  // 21: realmfs.ShardSighting
-	(*TimelineTotals)(nil),                 // 22: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 23: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 24: realmfs.TimelineDir
-	(*Receipt)(nil),                        // 25: realmfs.Receipt
-	(*RestoreRecord)(nil),                  // 26: realmfs.RestoreRecord
-	(*SnapshotOutcome)(nil),                // 27: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 28: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 29: realmfs.ShardTotals
-	(*Vacancy)(nil),                        // 30: realmfs.Vacancy
-	(*VacancyRequest)(nil),                 // 31: realmfs.VacancyRequest
-	(*ShardSession)(nil),                   // 32: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 33: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 34: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 35: realmfs.EraStart
-	(*Mend)(nil),                           // 36: realmfs.Mend
-	(*ShardMend)(nil),                      // 37: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 38: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 39: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 40: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 41: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 42: realmfs.TreeLink
-	(*Locks)(nil),                          // 43: realmfs.Locks
-	(*Remains)(nil),                        // 44: realmfs.Remains
-	(*Relayed)(nil),                        // 45: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 46: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 47: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 48: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 49: realmfs.Part.LinkEdit
-	(*Part_Tag)(nil),                       // 50: realmfs.Part.Tag
-	(*Seed_Mark)(nil),                      // 51: realmfs.Seed.Mark
+	(*SeedMark)(nil),                       // 14: realmfs.SeedMark
+	(*Milestone)(nil),                      // 15: realmfs.Milestone
+	(*AlertRequest)(nil),                   // 16: realmfs.AlertRequest
+	(*ImpendingRequest)(nil),               // 17: realmfs.ImpendingRequest
+	(*ImpendingReply)(nil),                 // 18: realmfs.ImpendingReply
+	(*FlushRequest)(nil),                   // 19: realmfs.FlushRequest
+	(*TimelineCommand)(nil),                // 20: realmfs.TimelineCommand
+	(*FlushProgress)(nil),                  // 21: realmfs.FlushProgress
+	(*ShardSighting)(nil),                  // 22: realmfs.ShardSighting
+	(*TimelineTotals)(nil),                 // 23: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 24: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 25: realmfs.TimelineDir
+	(*Receipt)(nil),                        // 26: realmfs.Receipt
+	(*RestoreRecord)(nil),                  // 27: realmfs.RestoreRecord
+	(*SnapshotOutcome)(nil),                // 28: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 29: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 30: realmfs.ShardTotals
+	(*Vacancy)(nil),                        // 31: realmfs.Vacancy
+	(*VacancyRequest)(nil),                 // 32: realmfs.VacancyRequest
+	(*ShardSession)(nil),                   // 33: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 34: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 35: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 36: realmfs.EraStart
+	(*Mend)(nil),                           // 37: realmfs.Mend
+	(*ShardMend)(nil),                      // 38: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 39: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 40: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 41: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 42: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 43: realmfs.TreeLink
+	(*Locks)(nil),                          // 44: realmfs.Locks
+	(*Remains)(nil),                        // 45: realmfs.Remains
+	(*Relayed)(nil),                        // 46: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 47: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 48: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 49: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 50: realmfs.Part.LinkEdit
+	(*Part_Tag)(nil),                       // 51: realmfs.Part.Tag
 	(*Seed_Session)(nil),                   // 52: realmfs.Seed.Session
 	(*TimelineCommand_Replan)(nil),         // 53: realmfs.TimelineCommand.Replan
 	(*TimelineCommand_Leaving)(nil),        // 54: realmfs.TimelineCommand.Leaving
@@ -7226,24 +7338,25 @@ var file_meta_proto_goTypes = []any{
 	(*Chore)(nil),                          // 93: realmfs.Chore
 	(*SetQuotaRequest)(nil),                // 94: realmfs.SetQuotaRequest
 	(*HoldPinsRequest)(nil),                // 95: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 96: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 97: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 98: realmfs.Recovery
-	(*Session)(nil),                        // 99: realmfs.Session
-	(*Place)(nil),                          // 100: realmfs.Place
-	(*Schedule)(nil),                       // 101: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 102: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 103: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 104: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 105: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 106: realmfs.StripeCommand
-	(*Mark)(nil),                           // 107: realmfs.Mark
-	(*Forerunner)(nil),                     // 108: realmfs.Forerunner
-	(*Outcome)(nil),                        // 109: realmfs.Outcome
-	(*Empty)(nil),                          // 110: realmfs.Empty
-	(*TreeEdit)(nil),                       // 111: realmfs.TreeEdit
-	(*Lock)(nil),                           // 112: realmfs.Lock
-	(*Entry)(nil),                          // 113: realmfs.Entry
+	(*TakeRequest)(nil),                    // 96: realmfs.TakeRequest
+	(*Cluster)(nil),                        // 97: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 98: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 99: realmfs.Recovery
+	(*Session)(nil),                        // 100: realmfs.Session
+	(*Place)(nil),                          // 101: realmfs.Place
+	(*Schedule)(nil),                       // 102: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 103: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 104: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 105: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 106: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 107: realmfs.StripeCommand
+	(*Mark)(nil),                           // 108: realmfs.Mark
+	(*Forerunner)(nil),                     // 109: realmfs.Forerunner
+	(*Outcome)(nil),                        // 110: realmfs.Outcome
+	(*Empty)(nil),                          // 111: realmfs.Empty
+	(*TreeEdit)(nil),                       // 112: realmfs.TreeEdit
+	(*Lock)(nil),                           // 113: realmfs.Lock
+	(*Entry)(nil),                          // 114: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	72,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -7252,38 +7365,38 @@ var file_meta_proto_depIdxs = []int32{
 	73,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
 	74,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	37,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	38,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
 	72,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
 	75,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
 	76,  // 10: realmfs.Recovered.shelved:type_name -> realmfs.RestoreTrace
 	77,  // 11: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	46,  // 12: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	47,  // 12: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	76,  // 13: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
 	78,  // 14: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 15: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	46,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	47,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
 	79,  // 17: realmfs.Decision.made:type_name -> realmfs.Inode
-	47,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	48,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	49,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	48,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	49,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	50,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
 	80,  // 21: realmfs.Part.changes:type_name -> realmfs.Changes
-	50,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	51,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
 	81,  // 23: realmfs.Part.receiving:type_name -> realmfs.Reservation
 	5,   // 24: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 25: realmfs.Prepared.part:type_name -> realmfs.Part
 	82,  // 26: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 27: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	51,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	14,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.SeedMark
 	83,  // 29: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
 	83,  // 30: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 31: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 32: realmfs.Events.seed:type_name -> realmfs.Seed
-	35,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
+	36,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
 	83,  // 34: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	51,  // 35: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	51,  // 36: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	46,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	14,  // 35: realmfs.Seed.from:type_name -> realmfs.SeedMark
+	14,  // 36: realmfs.Seed.to:type_name -> realmfs.SeedMark
+	47,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
 	72,  // 38: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	52,  // 39: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
 	73,  // 40: realmfs.Seed.map:type_name -> realmfs.MapChange
@@ -7302,113 +7415,114 @@ var file_meta_proto_depIdxs = []int32{
 	90,  // 53: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
 	91,  // 54: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
 	92,  // 55: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	21,  // 56: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	22,  // 56: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
 	93,  // 57: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
 	94,  // 58: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	95,  // 59: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	34,  // 60: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	96,  // 61: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	97,  // 62: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	54,  // 63: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
-	20,  // 64: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	83,  // 65: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	98,  // 66: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	75,  // 67: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	99,  // 68: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 69: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	20,  // 70: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	56,  // 71: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	57,  // 72: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	76,  // 73: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	72,  // 74: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 75: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	72,  // 76: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	100, // 77: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	100, // 78: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 79: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	72,  // 80: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	72,  // 81: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 82: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	101, // 83: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	72,  // 84: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	84,  // 85: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 86: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	102, // 87: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 88: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	59,  // 89: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	61,  // 90: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	62,  // 91: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	103, // 92: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	83,  // 93: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	104, // 94: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	63,  // 95: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	105, // 96: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	105, // 97: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	106, // 98: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	64,  // 99: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	65,  // 100: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	107, // 101: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	51,  // 102: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	108, // 103: realmfs.Vacancy.forerunners:type_name -> realmfs.Forerunner
-	82,  // 104: realmfs.VacancyRequest.header:type_name -> realmfs.Header
-	68,  // 105: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 106: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	109, // 107: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	71,  // 108: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	70,  // 109: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	69,  // 110: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	36,  // 111: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	110, // 112: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	77,  // 113: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	83,  // 114: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	83,  // 115: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	73,  // 116: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	74,  // 117: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	75,  // 118: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	111, // 119: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	72,  // 120: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	72,  // 121: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	37,  // 122: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	46,  // 123: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 124: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	72,  // 125: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	79,  // 126: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	82,  // 127: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	73,  // 128: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	76,  // 129: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	72,  // 130: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	82,  // 131: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 132: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	48,  // 133: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	79,  // 134: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	46,  // 135: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	72,  // 136: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	112, // 137: realmfs.Locks.locks:type_name -> realmfs.Lock
-	79,  // 138: realmfs.Remains.inode:type_name -> realmfs.Inode
-	84,  // 139: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	113, // 140: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	30,  // 141: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
-	79,  // 142: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
-	30,  // 143: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
-	108, // 144: realmfs.Part.LinkEdit.takes_along:type_name -> realmfs.Forerunner
-	5,   // 145: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	73,  // 146: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	58,  // 147: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	81,  // 148: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	60,  // 149: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	66,  // 150: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	67,  // 151: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	74,  // 152: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 153: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	73,  // 154: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	76,  // 155: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	100, // 156: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	37,  // 157: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	158, // [158:158] is the sub-list for method output_type
-	158, // [158:158] is the sub-list for method input_type
-	158, // [158:158] is the sub-list for extension type_name
-	158, // [158:158] is the sub-list for extension extendee
-	0,   // [0:158] is the sub-list for field type_name
+	96,  // 60: realmfs.TimelineCommand.take:type_name -> realmfs.TakeRequest
+	35,  // 61: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	97,  // 62: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	98,  // 63: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	54,  // 64: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	21,  // 65: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	83,  // 66: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	99,  // 67: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	75,  // 68: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	100, // 69: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 70: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	21,  // 71: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	56,  // 72: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	57,  // 73: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	76,  // 74: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	72,  // 75: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	15,  // 76: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	72,  // 77: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	101, // 78: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	101, // 79: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	15,  // 80: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	72,  // 81: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	72,  // 82: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	15,  // 83: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	102, // 84: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	72,  // 85: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	84,  // 86: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 87: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	103, // 88: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 89: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	59,  // 90: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	61,  // 91: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	62,  // 92: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	104, // 93: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	83,  // 94: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	105, // 95: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	63,  // 96: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	106, // 97: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	106, // 98: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	107, // 99: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	64,  // 100: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	65,  // 101: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	108, // 102: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	14,  // 103: realmfs.ShardTotals.seeded:type_name -> realmfs.SeedMark
+	109, // 104: realmfs.Vacancy.forerunners:type_name -> realmfs.Forerunner
+	82,  // 105: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 106: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 107: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	110, // 108: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 109: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 110: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 111: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	37,  // 112: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	111, // 113: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	77,  // 114: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	83,  // 115: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	83,  // 116: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 117: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 118: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 119: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	112, // 120: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 121: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 122: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	38,  // 123: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	47,  // 124: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 125: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 126: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 127: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	82,  // 128: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 129: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 130: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 131: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	82,  // 132: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 133: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	49,  // 134: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 135: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	47,  // 136: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 137: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	113, // 138: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 139: realmfs.Remains.inode:type_name -> realmfs.Inode
+	84,  // 140: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	114, // 141: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	31,  // 142: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 143: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	31,  // 144: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	109, // 145: realmfs.Part.LinkEdit.takes_along:type_name -> realmfs.Forerunner
+	5,   // 146: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 147: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 148: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	81,  // 149: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 150: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 151: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 152: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 153: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	15,  // 154: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 155: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 156: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	101, // 157: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	38,  // 158: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	159, // [159:159] is the sub-list for method output_type
+	159, // [159:159] is the sub-list for method input_type
+	159, // [159:159] is the sub-list for extension type_name
+	159, // [159:159] is the sub-list for extension extendee
+	0,   // [0:159] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -7423,6 +7537,7 @@ func file_meta_proto_init() {
 	file_quota_proto_init()
 	file_restore_proto_init()
 	file_shard_proto_init()
+	file_takes_proto_init()
 	file_timeline_proto_init()
 	file_types_proto_init()
 	file_meta_proto_msgTypes[0].OneofWrappers = []any{
@@ -7440,7 +7555,7 @@ func file_meta_proto_init() {
 		(*Event_Level)(nil),
 		(*Event_Backups)(nil),
 	}
-	file_meta_proto_msgTypes[18].OneofWrappers = []any{
+	file_meta_proto_msgTypes[19].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
 		(*TimelineCommand_End)(nil),
 		(*TimelineCommand_Create)(nil),
@@ -7460,6 +7575,9 @@ func file_meta_proto_init() {
 		(*TimelineCommand_HoldPins)(nil),
 		(*TimelineCommand_ReleasePins)(nil),
 		(*TimelineCommand_BreakPin)(nil),
+		(*TimelineCommand_Take)(nil),
+		(*TimelineCommand_RenewInputs)(nil),
+		(*TimelineCommand_ExpireInputs)(nil),
 		(*TimelineCommand_Recovery)(nil),
 		(*TimelineCommand_AbortRestore)(nil),
 		(*TimelineCommand_DiscardRestore)(nil),
@@ -7471,7 +7589,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Renewed)(nil),
 		(*TimelineCommand_Inherited)(nil),
 	}
-	file_meta_proto_msgTypes[27].OneofWrappers = []any{
+	file_meta_proto_msgTypes[28].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -7495,8 +7613,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_Reported_)(nil),
 		(*ShardCommand_Count)(nil),
 	}
-	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[33].OneofWrappers = []any{
+	file_meta_proto_msgTypes[29].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[34].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -7509,7 +7627,7 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[38].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

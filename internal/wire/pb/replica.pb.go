@@ -280,25 +280,30 @@ func (x *Era) GetRuns() []uint64 {
 
 // RaftBatch carries one member's messages to another, for all groups.
 type RaftBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Era           *Era                   `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
-	Tenure        uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"`        // The sender's.
-	Run           uint64                 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`             // Random, and new at each start of the sender.
-	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`        // Counts this run's batches to this receiver.
-	Polls         uint64                 `protobuf:"varint,6,opt,name=polls,proto3" json:"polls,omitempty"`          // How many restarts of others this run has been told of.
-	Challenge     uint64                 `protobuf:"fixed64,7,opt,name=challenge,proto3" json:"challenge,omitempty"` // What the receiver must echo to be heard.
-	Echo          uint64                 `protobuf:"fixed64,8,opt,name=echo,proto3" json:"echo,omitempty"`
-	Messages      []*RaftMessage         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
-	Limps         bool                   `protobuf:"varint,10,opt,name=limps,proto3" json:"limps,omitempty"` // The sender is often held up, or all its links are, so it should not lead.
-	Padding       []byte                 `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
-	Clock         int64                  `protobuf:"varint,12,opt,name=clock,proto3" json:"clock,omitempty"`                          // Milliseconds since the sender started.
-	Hitches       uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"`                      // How often batches of the receiver have come late.
-	Stalls        bool                   `protobuf:"varint,14,opt,name=stalls,proto3" json:"stalls,omitempty"`                        // The sender's disk hangs, or lately did, so even one that limps is a better leader.
-	DiskDelay     int64                  `protobuf:"varint,15,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"` // Nanoseconds that calls to the sender's disk take. 0 from a release before level 3.
-	Undecided     []uint32               `protobuf:"varint,16,rep,packed,name=undecided,proto3" json:"undecided,omitempty"`           // The groups in which the sender awaits a comparison.
-	Outvoted      []uint32               `protobuf:"varint,190,rep,packed,name=outvoted,proto3" json:"outvoted,omitempty"`            // The groups that the sender must not lead: see Disagreement.
-	Runs          []*SeatRun             `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"`                            // Empty from a release before level 3.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cluster   uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Era       *Era                   `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
+	Tenure    uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"`        // The sender's.
+	Run       uint64                 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`             // Random, and new at each start of the sender.
+	Number    uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`        // Counts this run's batches to this receiver.
+	Polls     uint64                 `protobuf:"varint,6,opt,name=polls,proto3" json:"polls,omitempty"`          // How many restarts of others this run has been told of.
+	Challenge uint64                 `protobuf:"fixed64,7,opt,name=challenge,proto3" json:"challenge,omitempty"` // What the receiver must echo to be heard.
+	Echo      uint64                 `protobuf:"fixed64,8,opt,name=echo,proto3" json:"echo,omitempty"`
+	Messages  []*RaftMessage         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
+	Limps     bool                   `protobuf:"varint,10,opt,name=limps,proto3" json:"limps,omitempty"` // The sender is often held up, or all its links are, so it should not lead.
+	Padding   []byte                 `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
+	Clock     int64                  `protobuf:"varint,12,opt,name=clock,proto3" json:"clock,omitempty"`                          // Milliseconds since the sender started.
+	Hitches   uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"`                      // How often batches of the receiver have come late.
+	Stalls    bool                   `protobuf:"varint,14,opt,name=stalls,proto3" json:"stalls,omitempty"`                        // The sender's disk hangs, or lately did, so even one that limps is a better leader.
+	DiskDelay int64                  `protobuf:"varint,15,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"` // Nanoseconds that calls to the sender's disk take. 0 from a release before level 3.
+	Undecided []uint32               `protobuf:"varint,16,rep,packed,name=undecided,proto3" json:"undecided,omitempty"`           // The groups in which the sender awaits a comparison.
+	Outvoted  []uint32               `protobuf:"varint,190,rep,packed,name=outvoted,proto3" json:"outvoted,omitempty"`            // The groups that the sender must not lead: see Disagreement.
+	Runs      []*SeatRun             `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"`                            // Empty from a release before level 3.
+	// These four are absent from a release before level 4. See replica/outpaced.go.
+	Held          uint32 `protobuf:"varint,17,opt,name=held,proto3" json:"held,omitempty"`       // For how many thousandths of the time the sender has lately been kept from running.
+	Delayed       uint32 `protobuf:"varint,20,opt,name=delayed,proto3" json:"delayed,omitempty"` // The same, with short delays too.
+	Reach         int64  `protobuf:"varint,18,opt,name=reach,proto3" json:"reach,omitempty"`     // Nanoseconds within which a majority answers the sender.
+	Lag           *int64 `protobuf:"zigzag64,19,opt,name=lag,proto3,oneof" json:"lag,omitempty"` // Nanoseconds by which the arrival of the receiver's latest batch was ahead of its `clock`.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +462,34 @@ func (x *RaftBatch) GetRuns() []*SeatRun {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetDelayed() uint32 {
+	if x != nil {
+		return x.Delayed
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetReach() int64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetLag() int64 {
+	if x != nil && x.Lag != nil {
+		return *x.Lag
+	}
+	return 0
 }
 
 // RaftMessage is the part of an etcd raft message that a peer may set.
@@ -1795,7 +1828,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x12\n" +
-	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\xfa\x03\n" +
+	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\xdd\x04\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1816,7 +1849,12 @@ const file_replica_proto_rawDesc = "" +
 	"disk_delay\x18\x0f \x01(\x03R\tdiskDelay\x12\x1c\n" +
 	"\tundecided\x18\x10 \x03(\rR\tundecided\x12\x1b\n" +
 	"\boutvoted\x18\xbe\x01 \x03(\rR\boutvoted\x12%\n" +
-	"\x04runs\x18\xd6\x03 \x03(\v2\x10.realmfs.SeatRunR\x04runs\"\xf5\x02\n" +
+	"\x04runs\x18\xd6\x03 \x03(\v2\x10.realmfs.SeatRunR\x04runs\x12\x12\n" +
+	"\x04held\x18\x11 \x01(\rR\x04held\x12\x18\n" +
+	"\adelayed\x18\x14 \x01(\rR\adelayed\x12\x14\n" +
+	"\x05reach\x18\x12 \x01(\x03R\x05reach\x12\x15\n" +
+	"\x03lag\x18\x13 \x01(\x12H\x00R\x03lag\x88\x01\x01B\x06\n" +
+	"\x04_lag\"\xf5\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -2006,6 +2044,7 @@ func file_replica_proto_init() {
 	}
 	file_compare_proto_init()
 	file_types_proto_init()
+	file_replica_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

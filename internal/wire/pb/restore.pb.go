@@ -359,9 +359,13 @@ type Restore struct {
 	ListsForerunners bool   `protobuf:"varint,762,opt,name=lists_forerunners,json=listsForerunners,proto3" json:"lists_forerunners,omitempty"` // From level 3 on: a removed directory that a rollback brings back is its copy's forerunner.
 	// An aborted restore has no source, target or ticket any more, and so holds up
 	// nothing. It stays until its copies have been discarded.
-	Aborted       bool    `protobuf:"varint,121,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	Discarded     uint64  `protobuf:"varint,122,opt,name=discarded,proto3" json:"discarded,omitempty"` // The last of its directories that the timeline has removed.
-	Repeat        *Repeat `protobuf:"bytes,470,opt,name=repeat,proto3" json:"repeat,omitempty"`        // Set if a recovery makes a rollback again, because some shards have lost their part.
+	Aborted   bool    `protobuf:"varint,121,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Discarded uint64  `protobuf:"varint,122,opt,name=discarded,proto3" json:"discarded,omitempty"` // The last of its directories that the timeline has removed.
+	Repeat    *Repeat `protobuf:"bytes,470,opt,name=repeat,proto3" json:"repeat,omitempty"`        // Set if a recovery makes a rollback again, because some shards have lost their part.
+	// From level 4 on, a rollback of many names switches gradually. Until it is closing, the shards
+	// may show its target as that was before the switch. See shard/gradual.go.
+	Gradual       bool `protobuf:"varint,14,opt,name=gradual,proto3" json:"gradual,omitempty"`
+	Closing       bool `protobuf:"varint,15,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +559,20 @@ func (x *Restore) GetRepeat() *Repeat {
 		return x.Repeat
 	}
 	return nil
+}
+
+func (x *Restore) GetGradual() bool {
+	if x != nil {
+		return x.Gradual
+	}
+	return false
+}
+
+func (x *Restore) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
 }
 
 // Repeat says what a recovery has found of a rollback. See timeline/restore/repeat.go.
@@ -1079,6 +1097,8 @@ type RestoreStep struct {
 	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`                          // With SWITCHING: see Restore.
 	TakeUndo      bool                   `protobuf:"varint,7,opt,name=take_undo,json=takeUndo,proto3" json:"take_undo,omitempty"`        // The step does nothing but take the undo snapshot.
 	ShardEdits    *EditCounts            `protobuf:"bytes,340,opt,name=shard_edits,json=shardEdits,proto3" json:"shard_edits,omitempty"` // With OVER, unless the restore is given up.
+	Gradual       bool                   `protobuf:"varint,8,opt,name=gradual,proto3" json:"gradual,omitempty"`                          // With SWITCHING: a wish. See Restore.
+	Closing       bool                   `protobuf:"varint,9,opt,name=closing,proto3" json:"closing,omitempty"`                          // The step does nothing but set that of the Restore.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1194,20 @@ func (x *RestoreStep) GetShardEdits() *EditCounts {
 		return x.ShardEdits
 	}
 	return nil
+}
+
+func (x *RestoreStep) GetGradual() bool {
+	if x != nil {
+		return x.Gradual
+	}
+	return false
+}
+
+func (x *RestoreStep) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
 }
 
 // EditCounts says how many edits a restore has had for each shard.
@@ -2084,7 +2118,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\x90\x06\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xc4\x06\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -2110,7 +2144,9 @@ const file_restore_proto_rawDesc = "" +
 	"\x11lists_forerunners\x18\xfa\x05 \x01(\bR\x10listsForerunners\x12\x18\n" +
 	"\aaborted\x18y \x01(\bR\aaborted\x12\x1c\n" +
 	"\tdiscarded\x18z \x01(\x04R\tdiscarded\x12(\n" +
-	"\x06repeat\x18\xd6\x03 \x01(\v2\x0f.realmfs.RepeatR\x06repeat\".\n" +
+	"\x06repeat\x18\xd6\x03 \x01(\v2\x0f.realmfs.RepeatR\x06repeat\x12\x18\n" +
+	"\agradual\x18\x0e \x01(\bR\agradual\x12\x18\n" +
+	"\aclosing\x18\x0f \x01(\bR\aclosing\".\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
@@ -2178,7 +2214,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04MOVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\t\n" +
-	"\x05REACH\x10\x03\"\xb5\x02\n" +
+	"\x05REACH\x10\x03\"\xe9\x02\n" +
 	"\vRestoreStep\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12'\n" +
@@ -2189,7 +2225,9 @@ const file_restore_proto_rawDesc = "" +
 	"\x06levels\x18x \x01(\rR\x06levels\x12\x1b\n" +
 	"\ttake_undo\x18\a \x01(\bR\btakeUndo\x125\n" +
 	"\vshard_edits\x18\xd4\x02 \x01(\v2\x13.realmfs.EditCountsR\n" +
-	"shardEditsJ\x04\b\x06\x10\a\"'\n" +
+	"shardEdits\x12\x18\n" +
+	"\agradual\x18\b \x01(\bR\agradual\x12\x18\n" +
+	"\aclosing\x18\t \x01(\bR\aclosingJ\x04\b\x06\x10\a\"'\n" +
 	"\n" +
 	"EditCounts\x12\x19\n" +
 	"\bby_shard\x18\x01 \x03(\x04R\abyShard\"/\n" +

@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40, 0}
+	return file_shard_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -126,7 +126,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43, 0}
+	return file_shard_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -528,6 +528,111 @@ func (x *RenewReply) GetLeases() *Leases {
 
 // Glance tells of many live files at once which are worth a Stat. It is no read: the leader
 // does not make sure that it still leads. Files that are gone or hidden are left out.
+// LastParentRequest asks whether a directory that has been removed had a certain parent in the end.
+type LastParentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Parent        uint64                 `protobuf:"varint,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastParentRequest) Reset() {
+	*x = LastParentRequest{}
+	mi := &file_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastParentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastParentRequest) ProtoMessage() {}
+
+func (x *LastParentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastParentRequest.ProtoReflect.Descriptor instead.
+func (*LastParentRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastParentRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LastParentRequest) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *LastParentRequest) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+type LastParentReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Confirmed     bool                   `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"` // It is also false if the shard no longer remembers.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastParentReply) Reset() {
+	*x = LastParentReply{}
+	mi := &file_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastParentReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastParentReply) ProtoMessage() {}
+
+func (x *LastParentReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastParentReply.ProtoReflect.Descriptor instead.
+func (*LastParentReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LastParentReply) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 type GlanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -538,7 +643,7 @@ type GlanceRequest struct {
 
 func (x *GlanceRequest) Reset() {
 	*x = GlanceRequest{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +655,7 @@ func (x *GlanceRequest) String() string {
 func (*GlanceRequest) ProtoMessage() {}
 
 func (x *GlanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +668,7 @@ func (x *GlanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlanceRequest.ProtoReflect.Descriptor instead.
 func (*GlanceRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GlanceRequest) GetHeader() *Header {
@@ -589,7 +694,7 @@ type GlanceReply struct {
 
 func (x *GlanceReply) Reset() {
 	*x = GlanceReply{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +706,7 @@ func (x *GlanceReply) String() string {
 func (*GlanceReply) ProtoMessage() {}
 
 func (x *GlanceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +719,7 @@ func (x *GlanceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlanceReply.ProtoReflect.Descriptor instead.
 func (*GlanceReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GlanceReply) GetFiles() []*GlanceReply_File {
@@ -631,15 +736,16 @@ type LookupRequest struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Place         *Place                 `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
-	Objects       uint32                 `protobuf:"varint,4,opt,name=objects,proto3" json:"objects,omitempty"`     // Also send the object map for the indexes below this.
-	Listings      bool                   `protobuf:"varint,180,opt,name=listings,proto3" json:"listings,omitempty"` // The caller has cached nothing of the directory, and would keep listings.
+	Objects       uint32                 `protobuf:"varint,4,opt,name=objects,proto3" json:"objects,omitempty"`                // Also send the object map for the indexes below this.
+	Listings      bool                   `protobuf:"varint,180,opt,name=listings,proto3" json:"listings,omitempty"`            // The caller has cached nothing of the directory, and would keep listings.
+	DirTag        uint64                 `protobuf:"fixed64,120,opt,name=dir_tag,json=dirTag,proto3" json:"dir_tag,omitempty"` // It gets ESTALE if the directory has another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +757,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +770,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookupRequest) GetHeader() *Header {
@@ -702,6 +808,13 @@ func (x *LookupRequest) GetListings() bool {
 	return false
 }
 
+func (x *LookupRequest) GetDirTag() uint64 {
+	if x != nil {
+		return x.DirTag
+	}
+	return 0
+}
+
 type LookupReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -722,7 +835,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +847,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +860,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LookupReply) GetPosition() uint64 {
@@ -835,7 +948,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +960,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +973,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatRequest) GetHeader() *Header {
@@ -921,7 +1034,7 @@ type StatReply struct {
 
 func (x *StatReply) Reset() {
 	*x = StatReply{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1046,7 @@ func (x *StatReply) String() string {
 func (*StatReply) ProtoMessage() {}
 
 func (x *StatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1059,7 @@ func (x *StatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatReply.ProtoReflect.Descriptor instead.
 func (*StatReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatReply) GetPosition() uint64 {
@@ -1020,7 +1133,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1145,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1158,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetHeader() *Header {
@@ -1114,7 +1227,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1239,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1252,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListReply) GetPosition() uint64 {
@@ -1211,10 +1324,11 @@ type SnapshotsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Header   *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Dir      uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Name     []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`            // If set, only those with this name.
-	For      *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`             // From a server: answer as to this caller.
-	Sequence uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"` // If set, only this one.
-	Own      bool                   `protobuf:"varint,330,opt,name=own,proto3" json:"own,omitempty"`           // Only those that were taken of the directory itself.
+	Name     []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`                       // If set, only those with this name.
+	For      *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`                        // From a server: answer as to this caller.
+	Sequence uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"`            // If set, only this one.
+	DirTag   uint64                 `protobuf:"fixed64,120,opt,name=dir_tag,json=dirTag,proto3" json:"dir_tag,omitempty"` // As in LookupRequest.
+	Own      bool                   `protobuf:"varint,330,opt,name=own,proto3" json:"own,omitempty"`                      // Only those that were taken of the directory itself.
 	// Also those that the caller's subtrees hide, each with nothing but its sequence.
 	WithWithheld  bool   `protobuf:"varint,760,opt,name=with_withheld,json=withWithheld,proto3" json:"with_withheld,omitempty"`
 	BesidesIn     uint64 `protobuf:"varint,761,opt,name=besides_in,json=besidesIn,proto3" json:"besides_in,omitempty"` // If set, without the ancestors' snapshots in which it had this parent.
@@ -1227,7 +1341,7 @@ type SnapshotsRequest struct {
 
 func (x *SnapshotsRequest) Reset() {
 	*x = SnapshotsRequest{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1353,7 @@ func (x *SnapshotsRequest) String() string {
 func (*SnapshotsRequest) ProtoMessage() {}
 
 func (x *SnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1366,7 @@ func (x *SnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotsRequest) GetHeader() *Header {
@@ -1286,6 +1400,13 @@ func (x *SnapshotsRequest) GetFor() *Holder {
 func (x *SnapshotsRequest) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SnapshotsRequest) GetDirTag() uint64 {
+	if x != nil {
+		return x.DirTag
 	}
 	return 0
 }
@@ -1343,7 +1464,7 @@ type SnapshotsReply struct {
 
 func (x *SnapshotsReply) Reset() {
 	*x = SnapshotsReply{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1476,7 @@ func (x *SnapshotsReply) String() string {
 func (*SnapshotsReply) ProtoMessage() {}
 
 func (x *SnapshotsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1489,7 @@ func (x *SnapshotsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotsReply.ProtoReflect.Descriptor instead.
 func (*SnapshotsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotsReply) GetPosition() uint64 {
@@ -1401,19 +1522,21 @@ type AcquireRequest struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Objects       uint32                 `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
-	Claim         uint64                 `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`                          // See Claims.
-	WriteBack     bool                   `protobuf:"varint,5,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // Stores to a mapping wait for it, so the session's limit is higher.
-	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
-	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
-	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
-	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                 // As in Step.
+	Claim         uint64                 `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`                                 // See Claims.
+	WriteBack     bool                   `protobuf:"varint,5,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"`        // Stores to a mapping wait for it, so the session's limit is higher.
+	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                           // From a session that has the lease already: raises Inode.announced.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                                  // It gets ESTALE if the inode has another.
+	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                                 // If set, the session gets a mark with this number, and no lease.
+	OnlyReads     bool                   `protobuf:"varint,940,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"`      // From level 4 on: the lease is for pages that may only be read, so the file stays finished until it is changed.
+	MayTimeOut    bool                   `protobuf:"varint,941,opt,name=may_time_out,json=mayTimeOut,proto3" json:"may_time_out,omitempty"` // It may get ETIMEDOUT. Mounts of level 3 never ask for that: they would drop a write-back that shares the request.
+	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                        // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1548,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1561,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcquireRequest) GetHeader() *Header {
@@ -1497,6 +1620,20 @@ func (x *AcquireRequest) GetMark() uint64 {
 	return 0
 }
 
+func (x *AcquireRequest) GetOnlyReads() bool {
+	if x != nil {
+		return x.OnlyReads
+	}
+	return false
+}
+
+func (x *AcquireRequest) GetMayTimeOut() bool {
+	if x != nil {
+		return x.MayTimeOut
+	}
+	return false
+}
+
 func (x *AcquireRequest) GetReceiving() []*Reservation {
 	if x != nil {
 		return x.Receiving
@@ -1518,7 +1655,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1667,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1680,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecallRequest) GetHeader() *Header {
@@ -1579,7 +1716,7 @@ type RecallReply struct {
 
 func (x *RecallReply) Reset() {
 	*x = RecallReply{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1728,7 @@ func (x *RecallReply) String() string {
 func (*RecallReply) ProtoMessage() {}
 
 func (x *RecallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1741,7 @@ func (x *RecallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
 func (*RecallReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecallReply) GetHolderIsSilent() bool {
@@ -1641,7 +1778,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1790,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1803,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Claims) GetNext() uint64 {
@@ -1699,7 +1836,7 @@ type AcquireReply struct {
 
 func (x *AcquireReply) Reset() {
 	*x = AcquireReply{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1848,7 @@ func (x *AcquireReply) String() string {
 func (*AcquireReply) ProtoMessage() {}
 
 func (x *AcquireReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1861,7 @@ func (x *AcquireReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireReply.ProtoReflect.Descriptor instead.
 func (*AcquireReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcquireReply) GetPosition() uint64 {
@@ -1809,7 +1946,7 @@ type AttendRequest struct {
 
 func (x *AttendRequest) Reset() {
 	*x = AttendRequest{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1958,7 @@ func (x *AttendRequest) String() string {
 func (*AttendRequest) ProtoMessage() {}
 
 func (x *AttendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1971,7 @@ func (x *AttendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendRequest.ProtoReflect.Descriptor instead.
 func (*AttendRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AttendRequest) GetHeader() *Header {
@@ -1919,7 +2056,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2068,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2081,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mark) GetSession() uint64 {
@@ -1979,7 +2116,7 @@ type FinishedRequest struct {
 
 func (x *FinishedRequest) Reset() {
 	*x = FinishedRequest{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2128,7 @@ func (x *FinishedRequest) String() string {
 func (*FinishedRequest) ProtoMessage() {}
 
 func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2141,7 @@ func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedRequest.ProtoReflect.Descriptor instead.
 func (*FinishedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishedRequest) GetHeader() *Header {
@@ -2040,7 +2177,7 @@ type AttendReply struct {
 
 func (x *AttendReply) Reset() {
 	*x = AttendReply{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2189,7 @@ func (x *AttendReply) String() string {
 func (*AttendReply) ProtoMessage() {}
 
 func (x *AttendReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2202,7 @@ func (x *AttendReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply.ProtoReflect.Descriptor instead.
 func (*AttendReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AttendReply) GetPosition() uint64 {
@@ -2138,7 +2275,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2287,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2300,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitRequest) GetHeader() *Header {
@@ -2217,7 +2354,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2366,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2379,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitReply) GetPosition() uint64 {
@@ -2314,7 +2451,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2463,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2476,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Step) GetTime() int64 {
@@ -2542,7 +2679,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2691,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2704,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Outcome) GetErrno() uint32 {
@@ -2620,7 +2757,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2769,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2782,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Changes) GetFiles() []*FileChange {
@@ -2709,18 +2846,20 @@ type FileChange struct {
 	Drop    *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
 	GapEnd  uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
 	// These two need level 3.
-	Rewrites       bool  `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
-	Amends         bool  `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // So far, its handle has changed or added no more than a header's worth.
-	Patches        bool  `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // Only in logs from before more_patches. It sets patched_index.
-	MorePatches    int32 `protobuf:"varint,882,opt,name=more_patches,json=morePatches,proto3" json:"more_patches,omitempty"`          // Its handles that have become patches, less those that have turned out to be none. See Inode.patches.
-	KeepsAbandoned bool  `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
+	Rewrites       bool   `protobuf:"varint,760,opt,name=rewrites,proto3" json:"rewrites,omitempty"`                                   // With it, a handle has replaced in place all that an earlier writer had closed.
+	Amends         bool   `protobuf:"varint,880,opt,name=amends,proto3" json:"amends,omitempty"`                                       // Only in older logs. So far, its handle has changed or added no more than a header's worth.
+	Patches        bool   `protobuf:"varint,881,opt,name=patches,proto3" json:"patches,omitempty"`                                     // Only in logs from before more_patches. It sets patched_index.
+	MorePatches    int32  `protobuf:"varint,882,opt,name=more_patches,json=morePatches,proto3" json:"more_patches,omitempty"`          // Its handles that have become patches, less those that have turned out to be none. See Inode.patches.
+	KeepsAbandoned bool   `protobuf:"varint,761,opt,name=keeps_abandoned,json=keepsAbandoned,proto3" json:"keeps_abandoned,omitempty"` // It does not make up for what a dead writer has left undone.
+	Restarts       bool   `protobuf:"varint,1400,opt,name=restarts,proto3" json:"restarts,omitempty"`                                  // It needs level 4. A handle has cut off all that it had written itself.
+	Stamp          *Stamp `protobuf:"bytes,7,opt,name=stamp,proto3" json:"stamp,omitempty"`                                            // For the inode. It needs level 4.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2871,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2884,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FileChange) GetIno() uint64 {
@@ -2846,6 +2985,20 @@ func (x *FileChange) GetKeepsAbandoned() bool {
 	return false
 }
 
+func (x *FileChange) GetRestarts() bool {
+	if x != nil {
+		return x.Restarts
+	}
+	return false
+}
+
+func (x *FileChange) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 // Hole is the bytes [from, to), where `to` is the end of an object. A change's holes are
 // in order, share no object, and lie within what it keeps. It has wire.MaxHoles at most.
 type Hole struct {
@@ -2858,7 +3011,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +3023,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3036,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Hole) GetFrom() uint64 {
@@ -2911,7 +3064,7 @@ type DropPrivileges struct {
 
 func (x *DropPrivileges) Reset() {
 	*x = DropPrivileges{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3076,7 @@ func (x *DropPrivileges) String() string {
 func (*DropPrivileges) ProtoMessage() {}
 
 func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3089,7 @@ func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPrivileges.ProtoReflect.Descriptor instead.
 func (*DropPrivileges) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DropPrivileges) GetGroups() []uint32 {
@@ -2956,7 +3109,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3121,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3134,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -3019,7 +3172,7 @@ type Make struct {
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3184,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3197,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -3127,7 +3280,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3292,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3305,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -3180,7 +3333,7 @@ type Remover struct {
 
 func (x *Remover) Reset() {
 	*x = Remover{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3345,7 @@ func (x *Remover) String() string {
 func (*Remover) ProtoMessage() {}
 
 func (x *Remover) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3358,7 @@ func (x *Remover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remover.ProtoReflect.Descriptor instead.
 func (*Remover) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Remover) GetUid() uint32 {
@@ -3233,7 +3386,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3398,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3411,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -3295,7 +3448,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3460,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3473,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -3371,17 +3524,18 @@ type SetAttr struct {
 	Owner     *uint32                `protobuf:"varint,340,opt,name=owner,proto3,oneof" json:"owner,omitempty"`         // The step gets EPERM if the inode is another user's.
 	Abandoned *bool                  `protobuf:"varint,220,opt,name=abandoned,proto3,oneof" json:"abandoned,omitempty"` // For a copy of a regular file that its writer had not finished.
 	// An empty ACL removes the inode's. Any other access ACL also sets the permission bits, after `mode`.
-	AccessAcl     []byte           `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3,oneof" json:"access_acl,omitempty"`
-	DefaultAcl    []byte           `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3,oneof" json:"default_acl,omitempty"`
-	ClearSetgid   bool             `protobuf:"varint,282,opt,name=clear_setgid,json=clearSetgid,proto3" json:"clear_setgid,omitempty"`
-	History       *SetAttr_History `protobuf:"bytes,480,opt,name=history,proto3" json:"history,omitempty"`
+	AccessAcl     []byte              `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3,oneof" json:"access_acl,omitempty"`
+	DefaultAcl    []byte              `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3,oneof" json:"default_acl,omitempty"`
+	ClearSetgid   bool                `protobuf:"varint,282,opt,name=clear_setgid,json=clearSetgid,proto3" json:"clear_setgid,omitempty"`
+	History       *SetAttr_History    `protobuf:"bytes,480,opt,name=history,proto3" json:"history,omitempty"`
+	Provenance    *SetAttr_Provenance `protobuf:"bytes,7,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3547,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3560,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -3500,6 +3654,13 @@ func (x *SetAttr) GetHistory() *SetAttr_History {
 	return nil
 }
 
+func (x *SetAttr) GetProvenance() *SetAttr_Provenance {
+	if x != nil {
+		return x.Provenance
+	}
+	return nil
+}
+
 type SetXattr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -3513,7 +3674,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3686,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3699,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{39}
+	return file_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -3593,7 +3754,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3766,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3779,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3689,7 +3850,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3862,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3875,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -3751,7 +3912,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3924,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3937,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -3821,7 +3982,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3994,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +4007,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -3900,7 +4061,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4073,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4086,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -3968,7 +4129,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4141,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4154,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -4037,7 +4198,7 @@ type ReleasingRequest struct {
 
 func (x *ReleasingRequest) Reset() {
 	*x = ReleasingRequest{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4210,7 @@ func (x *ReleasingRequest) String() string {
 func (*ReleasingRequest) ProtoMessage() {}
 
 func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4223,7 @@ func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingRequest.ProtoReflect.Descriptor instead.
 func (*ReleasingRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReleasingRequest) GetHeader() *Header {
@@ -4095,7 +4256,7 @@ type ReleasingReply struct {
 
 func (x *ReleasingReply) Reset() {
 	*x = ReleasingReply{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4268,7 @@ func (x *ReleasingReply) String() string {
 func (*ReleasingReply) ProtoMessage() {}
 
 func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4281,7 @@ func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingReply.ProtoReflect.Descriptor instead.
 func (*ReleasingReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReleasingReply) GetSoon() bool {
@@ -4139,7 +4300,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4312,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4325,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -4185,23 +4346,24 @@ type ShardStatus struct {
 	// committed when this request came. Others know what they must hold.
 	Uninformed []uint32 `protobuf:"varint,5,rep,packed,name=uninformed,proto3" json:"uninformed,omitempty"`
 	// Overwrites within one group, by what became of the base.
-	ContextClones  uint64        `protobuf:"varint,6,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`      // The stores cloned it, and were right.
-	LateClones     uint64        `protobuf:"varint,7,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`               // A correction: the stores would have dropped it, but it is needed.
-	NeedlessClones uint64        `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"` // A correction: they would have cloned it, but it is not.
-	ExpiredClones  uint64        `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`    // Released at once: the context's snapshot had been deleted.
-	Leases         uint64        `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
-	Undecided      uint64        `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
-	ReadLeases     uint64        `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
-	GivenUp        uint64        `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`             // Versions that an operator has given up for lost.
-	BackupBytes    uint64        `protobuf:"varint,380,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the file data that only backups need, one copy counted.
-	Coding         *CodingStatus `protobuf:"bytes,390,opt,name=coding,proto3" json:"coding,omitempty"`                               // Unset if coding is off and the shard has no stripes.
+	ContextClones  uint64                `protobuf:"varint,6,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`      // The stores cloned it, and were right.
+	LateClones     uint64                `protobuf:"varint,7,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`               // A correction: the stores would have dropped it, but it is needed.
+	NeedlessClones uint64                `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"` // A correction: they would have cloned it, but it is not.
+	ExpiredClones  uint64                `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`    // Released at once: the context's snapshot had been deleted.
+	Leases         uint64                `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
+	Undecided      uint64                `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
+	ReadLeases     uint64                `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
+	GivenUp        uint64                `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`             // Versions that an operator has given up for lost.
+	BackupBytes    uint64                `protobuf:"varint,380,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the file data that only backups need, one copy counted.
+	Coding         *CodingStatus         `protobuf:"bytes,390,opt,name=coding,proto3" json:"coding,omitempty"`                               // Unset if coding is off and the shard has no stripes.
+	Recalls        []*ShardStatus_Recall `protobuf:"bytes,11,rep,name=recalls,proto3" json:"recalls,omitempty"`                              // The oldest 64, and only for those who may list the sessions.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4375,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4388,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -4334,6 +4496,13 @@ func (x *ShardStatus) GetCoding() *CodingStatus {
 	return nil
 }
 
+func (x *ShardStatus) GetRecalls() []*ShardStatus_Recall {
+	if x != nil {
+		return x.Recalls
+	}
+	return nil
+}
+
 // Audit makes a shard check its own records: that the count of names of each
 // version is right, that each old record is filed under a snapshot, and that its
 // entries agree with the directory tree and with the table of snapshots.
@@ -4346,7 +4515,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4527,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4540,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -4393,7 +4562,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4574,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4587,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51}
+	return file_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -4462,7 +4631,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4643,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4656,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{52}
+	return file_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -4518,7 +4687,7 @@ type LossesRequest struct {
 
 func (x *LossesRequest) Reset() {
 	*x = LossesRequest{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4530,7 +4699,7 @@ func (x *LossesRequest) String() string {
 func (*LossesRequest) ProtoMessage() {}
 
 func (x *LossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4543,7 +4712,7 @@ func (x *LossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
 func (*LossesRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{53}
+	return file_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LossesRequest) GetHeader() *Header {
@@ -4592,7 +4761,7 @@ type LossesReply struct {
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4773,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4786,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{54}
+	return file_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -4654,7 +4823,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4835,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4848,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{55}
+	return file_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -4713,7 +4882,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4725,7 +4894,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4738,7 +4907,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{56}
+	return file_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -4767,7 +4936,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4948,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4961,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{57}
+	return file_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -4820,7 +4989,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4832,7 +5001,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +5014,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{58}
+	return file_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4884,7 +5053,7 @@ type StripeTotals struct {
 
 func (x *StripeTotals) Reset() {
 	*x = StripeTotals{}
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +5065,7 @@ func (x *StripeTotals) String() string {
 func (*StripeTotals) ProtoMessage() {}
 
 func (x *StripeTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +5078,7 @@ func (x *StripeTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeTotals.ProtoReflect.Descriptor instead.
 func (*StripeTotals) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{59}
+	return file_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StripeTotals) GetNext() uint64 {
@@ -4971,7 +5140,7 @@ type CodingStatus struct {
 
 func (x *CodingStatus) Reset() {
 	*x = CodingStatus{}
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5152,7 @@ func (x *CodingStatus) String() string {
 func (*CodingStatus) ProtoMessage() {}
 
 func (x *CodingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5165,7 @@ func (x *CodingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodingStatus.ProtoReflect.Descriptor instead.
 func (*CodingStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{60}
+	return file_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CodingStatus) GetTotals() *StripeTotals {
@@ -5054,7 +5223,7 @@ type GlanceReply_File struct {
 
 func (x *GlanceReply_File) Reset() {
 	*x = GlanceReply_File{}
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5235,7 @@ func (x *GlanceReply_File) String() string {
 func (*GlanceReply_File) ProtoMessage() {}
 
 func (x *GlanceReply_File) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5248,7 @@ func (x *GlanceReply_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlanceReply_File.ProtoReflect.Descriptor instead.
 func (*GlanceReply_File) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6, 0}
+	return file_shard_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *GlanceReply_File) GetIno() uint64 {
@@ -5128,7 +5297,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5140,7 +5309,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5153,7 +5322,7 @@ func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply_Map.ProtoReflect.Descriptor instead.
 func (*ListReply_Map) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12, 0}
+	return file_shard_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ListReply_Map) GetIno() uint64 {
@@ -5180,7 +5349,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[63]
+	mi := &file_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5361,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[63]
+	mi := &file_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5374,7 @@ func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply_NewContext.ProtoReflect.Descriptor instead.
 func (*AttendReply_NewContext) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23, 0}
+	return file_shard_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *AttendReply_NewContext) GetIno() uint64 {
@@ -5232,7 +5401,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[64]
+	mi := &file_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5413,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[64]
+	mi := &file_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5426,7 @@ func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply_Limits.ProtoReflect.Descriptor instead.
 func (*CommitReply_Limits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25, 0}
+	return file_shard_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *CommitReply_Limits) GetIno() uint64 {
@@ -5285,7 +5454,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[65]
+	mi := &file_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +5466,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[65]
+	mi := &file_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +5479,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32, 0}
+	return file_shard_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -5334,7 +5503,7 @@ func (x *Staged_Holder) GetReceipt() []byte {
 	return nil
 }
 
-// History has the fields of an Inode, for a copy of a regular file. It also makes that the one written last. It needs level 3.
+// History has the fields of an Inode, for a copy of a regular file. It needs level 3. See wire.History.Counts.
 type SetAttr_History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rewrites      uint32                 `protobuf:"varint,1,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
@@ -5354,7 +5523,7 @@ type SetAttr_History struct {
 
 func (x *SetAttr_History) Reset() {
 	*x = SetAttr_History{}
-	mi := &file_shard_proto_msgTypes[66]
+	mi := &file_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5366,7 +5535,7 @@ func (x *SetAttr_History) String() string {
 func (*SetAttr_History) ProtoMessage() {}
 
 func (x *SetAttr_History) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[66]
+	mi := &file_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5379,7 +5548,7 @@ func (x *SetAttr_History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr_History.ProtoReflect.Descriptor instead.
 func (*SetAttr_History) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38, 0}
+	return file_shard_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *SetAttr_History) GetRewrites() uint32 {
@@ -5459,6 +5628,137 @@ func (x *SetAttr_History) GetUnordered() bool {
 	return false
 }
 
+// Provenance has the fields of an Inode, for a regular file. It needs level 4.
+type SetAttr_Provenance struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // The step gets EAGAIN if the file has another.
+	Acceptance *Acceptance            `protobuf:"bytes,2,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	// For a copy, the stamp is replaced too. Otherwise that stays, and the file ceases to be abandoned.
+	ForCopy       bool   `protobuf:"varint,3,opt,name=for_copy,json=forCopy,proto3" json:"for_copy,omitempty"`
+	Stamp         *Stamp `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAttr_Provenance) Reset() {
+	*x = SetAttr_Provenance{}
+	mi := &file_shard_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAttr_Provenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAttr_Provenance) ProtoMessage() {}
+
+func (x *SetAttr_Provenance) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAttr_Provenance.ProtoReflect.Descriptor instead.
+func (*SetAttr_Provenance) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{40, 1}
+}
+
+func (x *SetAttr_Provenance) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SetAttr_Provenance) GetAcceptance() *Acceptance {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
+func (x *SetAttr_Provenance) GetForCopy() bool {
+	if x != nil {
+		return x.ForCopy
+	}
+	return false
+}
+
+func (x *SetAttr_Provenance) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+// Recall is a write lease that was asked back over a minute ago.
+type ShardStatus_Recall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Holder        uint64                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Seconds       uint32                 `protobuf:"varint,3,opt,name=seconds,proto3" json:"seconds,omitempty"` // Without the time of outages.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardStatus_Recall) Reset() {
+	*x = ShardStatus_Recall{}
+	mi := &file_shard_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatus_Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatus_Recall) ProtoMessage() {}
+
+func (x *ShardStatus_Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatus_Recall.ProtoReflect.Descriptor instead.
+func (*ShardStatus_Recall) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{51, 0}
+}
+
+func (x *ShardStatus_Recall) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *ShardStatus_Recall) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *ShardStatus_Recall) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // Use is a stretch of a file, under one of the directories that link to it.
 type LocateReply_Use struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5476,7 +5776,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[67]
+	mi := &file_shard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5488,7 +5788,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[67]
+	mi := &file_shard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5501,7 +5801,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{56, 0}
+	return file_shard_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -5571,7 +5871,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[68]
+	mi := &file_shard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5583,7 +5883,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[68]
+	mi := &file_shard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,7 +5896,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{58, 0}
+	return file_shard_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -5656,7 +5956,13 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
-	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"L\n" +
+	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"f\n" +
+	"\x11LastParentRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\x04R\x06parent\"/\n" +
+	"\x0fLastParentReply\x12\x1c\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"L\n" +
 	"\rGlanceRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\xb0\x01\n" +
@@ -5669,13 +5975,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xb1\x01\n" +
+	"generation\"\xca\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
 	"\x05place\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x18\n" +
 	"\aobjects\x18\x04 \x01(\rR\aobjects\x12\x1b\n" +
-	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xf8\x02\n" +
+	"\blistings\x18\xb4\x01 \x01(\bR\blistings\x12\x17\n" +
+	"\adir_tag\x18x \x01(\x06R\x06dirTag\"\xf8\x02\n" +
 	"\vLookupReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12$\n" +
@@ -5724,13 +6031,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
-	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xc9\x02\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xe2\x02\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
 	"\x03for\x18F \x01(\v2\x0f.realmfs.HolderR\x03for\x12\x1b\n" +
-	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\x12\x11\n" +
+	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\x12\x17\n" +
+	"\adir_tag\x18x \x01(\x06R\x06dirTag\x12\x11\n" +
 	"\x03own\x18\xca\x02 \x01(\bR\x03own\x12$\n" +
 	"\rwith_withheld\x18\xf8\x05 \x01(\bR\fwithWithheld\x12\x1e\n" +
 	"\n" +
@@ -5743,7 +6051,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x9a\x02\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xdd\x02\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -5753,7 +6061,11 @@ const file_shard_proto_rawDesc = "" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
-	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x123\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x1e\n" +
+	"\n" +
+	"only_reads\x18\xac\a \x01(\bR\tonlyReads\x12!\n" +
+	"\fmay_time_out\x18\xad\a \x01(\bR\n" +
+	"mayTimeOut\x123\n" +
 	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingJ\x06\b\xda\x05\x10\xdb\x05\"b\n" +
 	"\rRecallRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
@@ -5856,7 +6168,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\xb2\x03\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xf5\x03\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -5872,7 +6184,10 @@ const file_shard_proto_rawDesc = "" +
 	"\x06amends\x18\xf0\x06 \x01(\bR\x06amends\x12\x19\n" +
 	"\apatches\x18\xf1\x06 \x01(\bR\apatches\x12\"\n" +
 	"\fmore_patches\x18\xf2\x06 \x01(\x05R\vmorePatches\x12(\n" +
-	"\x0fkeeps_abandoned\x18\xf9\x05 \x01(\bR\x0ekeepsAbandonedB\x06\n" +
+	"\x0fkeeps_abandoned\x18\xf9\x05 \x01(\bR\x0ekeepsAbandoned\x12\x1b\n" +
+	"\brestarts\x18\xf8\n" +
+	" \x01(\bR\brestarts\x12$\n" +
+	"\x05stamp\x18\a \x01(\v2\x0e.realmfs.StampR\x05stampB\x06\n" +
 	"\x04_cut\"*\n" +
 	"\x04Hole\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
@@ -5913,7 +6228,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\x94\a\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf6\b\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5929,7 +6244,10 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\x83\x03\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x12;\n" +
+	"\n" +
+	"provenance\x18\a \x01(\v2\x1b.realmfs.SetAttr.ProvenanceR\n" +
+	"provenance\x1a\x83\x03\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rwritten_mtime\x18\xf0\x06 \x01(\x03R\fwrittenMtime\x12$\n" +
@@ -5941,7 +6259,17 @@ const file_shard_proto_rawDesc = "" +
 	"\fremoved_time\x18\xfa\x05 \x01(\x03R\vremovedTime\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
 	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +
-	"\tunordered\x18\x04 \x01(\bR\tunorderedB\a\n" +
+	"\tunordered\x18\x04 \x01(\bR\tunordered\x1a\xa2\x01\n" +
+	"\n" +
+	"Provenance\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x123\n" +
+	"\n" +
+	"acceptance\x18\x02 \x01(\v2\x13.realmfs.AcceptanceR\n" +
+	"acceptance\x12\x19\n" +
+	"\bfor_copy\x18\x03 \x01(\bR\aforCopy\x12$\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x0e.realmfs.StampR\x05stampB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
@@ -6019,7 +6347,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eReleasingReply\x12\x12\n" +
 	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x86\x04\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x8b\x05\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -6041,7 +6369,12 @@ const file_shard_proto_rawDesc = "" +
 	"readLeases\x12\x1a\n" +
 	"\bgiven_up\x18\xb4\x01 \x01(\x04R\agivenUp\x12\"\n" +
 	"\fbackup_bytes\x18\xfc\x02 \x01(\x04R\vbackupBytes\x12.\n" +
-	"\x06coding\x18\x86\x03 \x01(\v2\x15.realmfs.CodingStatusR\x06coding\"7\n" +
+	"\x06coding\x18\x86\x03 \x01(\v2\x15.realmfs.CodingStatusR\x06coding\x125\n" +
+	"\arecalls\x18\v \x03(\v2\x1b.realmfs.ShardStatus.RecallR\arecalls\x1aL\n" +
+	"\x06Recall\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x04R\x06holder\x12\x18\n" +
+	"\aseconds\x18\x03 \x01(\rR\aseconds\"7\n" +
 	"\fAuditRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +
@@ -6123,7 +6456,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -6132,195 +6465,207 @@ var file_shard_proto_goTypes = []any{
 	(*Leases)(nil),                  // 4: realmfs.Leases
 	(*RenewRequest)(nil),            // 5: realmfs.RenewRequest
 	(*RenewReply)(nil),              // 6: realmfs.RenewReply
-	(*GlanceRequest)(nil),           // 7: realmfs.GlanceRequest
-	(*GlanceReply)(nil),             // 8: realmfs.GlanceReply
-	(*LookupRequest)(nil),           // 9: realmfs.LookupRequest
-	(*LookupReply)(nil),             // 10: realmfs.LookupReply
-	(*StatRequest)(nil),             // 11: realmfs.StatRequest
-	(*StatReply)(nil),               // 12: realmfs.StatReply
-	(*ListRequest)(nil),             // 13: realmfs.ListRequest
-	(*ListReply)(nil),               // 14: realmfs.ListReply
-	(*SnapshotsRequest)(nil),        // 15: realmfs.SnapshotsRequest
-	(*SnapshotsReply)(nil),          // 16: realmfs.SnapshotsReply
-	(*AcquireRequest)(nil),          // 17: realmfs.AcquireRequest
-	(*RecallRequest)(nil),           // 18: realmfs.RecallRequest
-	(*RecallReply)(nil),             // 19: realmfs.RecallReply
-	(*Claims)(nil),                  // 20: realmfs.Claims
-	(*AcquireReply)(nil),            // 21: realmfs.AcquireReply
-	(*AttendRequest)(nil),           // 22: realmfs.AttendRequest
-	(*Mark)(nil),                    // 23: realmfs.Mark
-	(*FinishedRequest)(nil),         // 24: realmfs.FinishedRequest
-	(*AttendReply)(nil),             // 25: realmfs.AttendReply
-	(*CommitRequest)(nil),           // 26: realmfs.CommitRequest
-	(*CommitReply)(nil),             // 27: realmfs.CommitReply
-	(*Step)(nil),                    // 28: realmfs.Step
-	(*Outcome)(nil),                 // 29: realmfs.Outcome
-	(*Changes)(nil),                 // 30: realmfs.Changes
-	(*FileChange)(nil),              // 31: realmfs.FileChange
-	(*Hole)(nil),                    // 32: realmfs.Hole
-	(*DropPrivileges)(nil),          // 33: realmfs.DropPrivileges
-	(*Staged)(nil),                  // 34: realmfs.Staged
-	(*Make)(nil),                    // 35: realmfs.Make
-	(*Link)(nil),                    // 36: realmfs.Link
-	(*Remover)(nil),                 // 37: realmfs.Remover
-	(*Remove)(nil),                  // 38: realmfs.Remove
-	(*Rename)(nil),                  // 39: realmfs.Rename
-	(*SetAttr)(nil),                 // 40: realmfs.SetAttr
-	(*SetXattr)(nil),                // 41: realmfs.SetXattr
-	(*Lock)(nil),                    // 42: realmfs.Lock
-	(*SetLock)(nil),                 // 43: realmfs.SetLock
-	(*JudgeRequest)(nil),            // 44: realmfs.JudgeRequest
-	(*JudgeReply)(nil),              // 45: realmfs.JudgeReply
-	(*NamedRequest)(nil),            // 46: realmfs.NamedRequest
-	(*NamedReply)(nil),              // 47: realmfs.NamedReply
-	(*ReleasingRequest)(nil),        // 48: realmfs.ReleasingRequest
-	(*ReleasingReply)(nil),          // 49: realmfs.ReleasingReply
-	(*ShardStatusRequest)(nil),      // 50: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 51: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 52: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 53: realmfs.AuditReply
-	(*LossRequest)(nil),             // 54: realmfs.LossRequest
-	(*LossesRequest)(nil),           // 55: realmfs.LossesRequest
-	(*LossesReply)(nil),             // 56: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 57: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 58: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 59: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 60: realmfs.CrossingsReply
-	(*StripeTotals)(nil),            // 61: realmfs.StripeTotals
-	(*CodingStatus)(nil),            // 62: realmfs.CodingStatus
-	(*GlanceReply_File)(nil),        // 63: realmfs.GlanceReply.File
-	(*ListReply_Map)(nil),           // 64: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 65: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 66: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 67: realmfs.Staged.Holder
-	(*SetAttr_History)(nil),         // 68: realmfs.SetAttr.History
-	(*LocateReply_Use)(nil),         // 69: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 70: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 71: realmfs.LogPoint
-	(*Place)(nil),                   // 72: realmfs.Place
-	(*Entry)(nil),                   // 73: realmfs.Entry
-	(*Inode)(nil),                   // 74: realmfs.Inode
-	(*Object)(nil),                  // 75: realmfs.Object
-	(*Holder)(nil),                  // 76: realmfs.Holder
-	(*Snapshot)(nil),                // 77: realmfs.Snapshot
-	(*Reservation)(nil),             // 78: realmfs.Reservation
-	(*Context)(nil),                 // 79: realmfs.Context
-	(*Quota)(nil),                   // 80: realmfs.Quota
-	(*Xattr)(nil),                   // 81: realmfs.Xattr
-	(*Version)(nil),                 // 82: realmfs.Version
+	(*LastParentRequest)(nil),       // 7: realmfs.LastParentRequest
+	(*LastParentReply)(nil),         // 8: realmfs.LastParentReply
+	(*GlanceRequest)(nil),           // 9: realmfs.GlanceRequest
+	(*GlanceReply)(nil),             // 10: realmfs.GlanceReply
+	(*LookupRequest)(nil),           // 11: realmfs.LookupRequest
+	(*LookupReply)(nil),             // 12: realmfs.LookupReply
+	(*StatRequest)(nil),             // 13: realmfs.StatRequest
+	(*StatReply)(nil),               // 14: realmfs.StatReply
+	(*ListRequest)(nil),             // 15: realmfs.ListRequest
+	(*ListReply)(nil),               // 16: realmfs.ListReply
+	(*SnapshotsRequest)(nil),        // 17: realmfs.SnapshotsRequest
+	(*SnapshotsReply)(nil),          // 18: realmfs.SnapshotsReply
+	(*AcquireRequest)(nil),          // 19: realmfs.AcquireRequest
+	(*RecallRequest)(nil),           // 20: realmfs.RecallRequest
+	(*RecallReply)(nil),             // 21: realmfs.RecallReply
+	(*Claims)(nil),                  // 22: realmfs.Claims
+	(*AcquireReply)(nil),            // 23: realmfs.AcquireReply
+	(*AttendRequest)(nil),           // 24: realmfs.AttendRequest
+	(*Mark)(nil),                    // 25: realmfs.Mark
+	(*FinishedRequest)(nil),         // 26: realmfs.FinishedRequest
+	(*AttendReply)(nil),             // 27: realmfs.AttendReply
+	(*CommitRequest)(nil),           // 28: realmfs.CommitRequest
+	(*CommitReply)(nil),             // 29: realmfs.CommitReply
+	(*Step)(nil),                    // 30: realmfs.Step
+	(*Outcome)(nil),                 // 31: realmfs.Outcome
+	(*Changes)(nil),                 // 32: realmfs.Changes
+	(*FileChange)(nil),              // 33: realmfs.FileChange
+	(*Hole)(nil),                    // 34: realmfs.Hole
+	(*DropPrivileges)(nil),          // 35: realmfs.DropPrivileges
+	(*Staged)(nil),                  // 36: realmfs.Staged
+	(*Make)(nil),                    // 37: realmfs.Make
+	(*Link)(nil),                    // 38: realmfs.Link
+	(*Remover)(nil),                 // 39: realmfs.Remover
+	(*Remove)(nil),                  // 40: realmfs.Remove
+	(*Rename)(nil),                  // 41: realmfs.Rename
+	(*SetAttr)(nil),                 // 42: realmfs.SetAttr
+	(*SetXattr)(nil),                // 43: realmfs.SetXattr
+	(*Lock)(nil),                    // 44: realmfs.Lock
+	(*SetLock)(nil),                 // 45: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 46: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 47: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 48: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 49: realmfs.NamedReply
+	(*ReleasingRequest)(nil),        // 50: realmfs.ReleasingRequest
+	(*ReleasingReply)(nil),          // 51: realmfs.ReleasingReply
+	(*ShardStatusRequest)(nil),      // 52: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 53: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 54: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 55: realmfs.AuditReply
+	(*LossRequest)(nil),             // 56: realmfs.LossRequest
+	(*LossesRequest)(nil),           // 57: realmfs.LossesRequest
+	(*LossesReply)(nil),             // 58: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 59: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 60: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 61: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 62: realmfs.CrossingsReply
+	(*StripeTotals)(nil),            // 63: realmfs.StripeTotals
+	(*CodingStatus)(nil),            // 64: realmfs.CodingStatus
+	(*GlanceReply_File)(nil),        // 65: realmfs.GlanceReply.File
+	(*ListReply_Map)(nil),           // 66: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 67: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 68: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 69: realmfs.Staged.Holder
+	(*SetAttr_History)(nil),         // 70: realmfs.SetAttr.History
+	(*SetAttr_Provenance)(nil),      // 71: realmfs.SetAttr.Provenance
+	(*ShardStatus_Recall)(nil),      // 72: realmfs.ShardStatus.Recall
+	(*LocateReply_Use)(nil),         // 73: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 74: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 75: realmfs.LogPoint
+	(*Place)(nil),                   // 76: realmfs.Place
+	(*Entry)(nil),                   // 77: realmfs.Entry
+	(*Inode)(nil),                   // 78: realmfs.Inode
+	(*Object)(nil),                  // 79: realmfs.Object
+	(*Holder)(nil),                  // 80: realmfs.Holder
+	(*Snapshot)(nil),                // 81: realmfs.Snapshot
+	(*Reservation)(nil),             // 82: realmfs.Reservation
+	(*Context)(nil),                 // 83: realmfs.Context
+	(*Quota)(nil),                   // 84: realmfs.Quota
+	(*Stamp)(nil),                   // 85: realmfs.Stamp
+	(*Xattr)(nil),                   // 86: realmfs.Xattr
+	(*Version)(nil),                 // 87: realmfs.Version
+	(*Acceptance)(nil),              // 88: realmfs.Acceptance
 }
 var file_shard_proto_depIdxs = []int32{
 	3,   // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	71,  // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	75,  // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,   // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,   // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
-	2,   // 4: realmfs.GlanceRequest.header:type_name -> realmfs.Header
-	63,  // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
-	2,   // 6: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	72,  // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	73,  // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	74,  // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	75,  // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
-	4,   // 11: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	74,  // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
-	14,  // 13: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	71,  // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
-	2,   // 15: realmfs.StatRequest.header:type_name -> realmfs.Header
-	74,  // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	75,  // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
-	4,   // 18: realmfs.StatReply.leases:type_name -> realmfs.Leases
-	14,  // 19: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	71,  // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
-	2,   // 21: realmfs.ListRequest.header:type_name -> realmfs.Header
-	73,  // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	74,  // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	74,  // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	4,   // 25: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	64,  // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	71,  // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
-	2,   // 28: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	76,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	77,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,   // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	78,  // 32: realmfs.AcquireRequest.receiving:type_name -> realmfs.Reservation
-	2,   // 33: realmfs.RecallRequest.header:type_name -> realmfs.Header
-	74,  // 34: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	75,  // 35: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	79,  // 36: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	80,  // 37: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	71,  // 38: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
-	2,   // 39: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,   // 40: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	23,  // 41: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,   // 42: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	65,  // 43: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,   // 44: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	28,  // 45: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	29,  // 46: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	66,  // 47: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	71,  // 48: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
-	30,  // 49: realmfs.Step.changes:type_name -> realmfs.Changes
-	35,  // 50: realmfs.Step.make:type_name -> realmfs.Make
-	36,  // 51: realmfs.Step.link:type_name -> realmfs.Link
-	38,  // 52: realmfs.Step.remove:type_name -> realmfs.Remove
-	39,  // 53: realmfs.Step.rename:type_name -> realmfs.Rename
-	40,  // 54: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	41,  // 55: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	43,  // 56: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	78,  // 57: realmfs.Step.receiving:type_name -> realmfs.Reservation
-	74,  // 58: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	42,  // 59: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	31,  // 60: realmfs.Changes.files:type_name -> realmfs.FileChange
-	20,  // 61: realmfs.Changes.claims:type_name -> realmfs.Claims
-	32,  // 62: realmfs.FileChange.holes:type_name -> realmfs.Hole
-	34,  // 63: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	33,  // 64: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	75,  // 65: realmfs.Staged.object:type_name -> realmfs.Object
-	67,  // 66: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	72,  // 67: realmfs.Make.place:type_name -> realmfs.Place
-	72,  // 68: realmfs.Link.place:type_name -> realmfs.Place
-	72,  // 69: realmfs.Remove.place:type_name -> realmfs.Place
-	37,  // 70: realmfs.Remove.remover:type_name -> realmfs.Remover
-	72,  // 71: realmfs.Rename.from:type_name -> realmfs.Place
-	72,  // 72: realmfs.Rename.to:type_name -> realmfs.Place
-	37,  // 73: realmfs.Rename.remover:type_name -> realmfs.Remover
-	33,  // 74: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	68,  // 75: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
-	81,  // 76: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,   // 77: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	42,  // 78: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,   // 79: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	82,  // 80: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,   // 81: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	82,  // 82: realmfs.JudgeReply.successors:type_name -> realmfs.Version
-	71,  // 83: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,   // 84: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	82,  // 85: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	82,  // 86: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	71,  // 87: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,   // 88: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,   // 89: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	62,  // 90: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
-	2,   // 91: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,   // 92: realmfs.LossRequest.header:type_name -> realmfs.Header
-	82,  // 93: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,   // 94: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	82,  // 95: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,   // 96: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	82,  // 97: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	69,  // 98: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,   // 99: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	70,  // 100: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	61,  // 101: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
-	75,  // 102: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	79,  // 103: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	80,  // 104: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	73,  // 105: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	2,   // 4: realmfs.LastParentRequest.header:type_name -> realmfs.Header
+	2,   // 5: realmfs.GlanceRequest.header:type_name -> realmfs.Header
+	65,  // 6: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
+	2,   // 7: realmfs.LookupRequest.header:type_name -> realmfs.Header
+	76,  // 8: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	77,  // 9: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	78,  // 10: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	79,  // 11: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	4,   // 12: realmfs.LookupReply.leases:type_name -> realmfs.Leases
+	78,  // 13: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	16,  // 14: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
+	75,  // 15: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	2,   // 16: realmfs.StatRequest.header:type_name -> realmfs.Header
+	78,  // 17: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	79,  // 18: realmfs.StatReply.objects:type_name -> realmfs.Object
+	4,   // 19: realmfs.StatReply.leases:type_name -> realmfs.Leases
+	16,  // 20: realmfs.StatReply.listings:type_name -> realmfs.ListReply
+	75,  // 21: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	2,   // 22: realmfs.ListRequest.header:type_name -> realmfs.Header
+	77,  // 23: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	78,  // 24: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	78,  // 25: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	4,   // 26: realmfs.ListReply.leases:type_name -> realmfs.Leases
+	66,  // 27: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	75,  // 28: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	2,   // 29: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	80,  // 30: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	81,  // 31: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,   // 32: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	82,  // 33: realmfs.AcquireRequest.receiving:type_name -> realmfs.Reservation
+	2,   // 34: realmfs.RecallRequest.header:type_name -> realmfs.Header
+	78,  // 35: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	79,  // 36: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	83,  // 37: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	84,  // 38: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	75,  // 39: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	2,   // 40: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,   // 41: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	25,  // 42: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,   // 43: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	67,  // 44: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,   // 45: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	30,  // 46: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	31,  // 47: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	68,  // 48: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	75,  // 49: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	32,  // 50: realmfs.Step.changes:type_name -> realmfs.Changes
+	37,  // 51: realmfs.Step.make:type_name -> realmfs.Make
+	38,  // 52: realmfs.Step.link:type_name -> realmfs.Link
+	40,  // 53: realmfs.Step.remove:type_name -> realmfs.Remove
+	41,  // 54: realmfs.Step.rename:type_name -> realmfs.Rename
+	42,  // 55: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	43,  // 56: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	45,  // 57: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	82,  // 58: realmfs.Step.receiving:type_name -> realmfs.Reservation
+	78,  // 59: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	44,  // 60: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	33,  // 61: realmfs.Changes.files:type_name -> realmfs.FileChange
+	22,  // 62: realmfs.Changes.claims:type_name -> realmfs.Claims
+	34,  // 63: realmfs.FileChange.holes:type_name -> realmfs.Hole
+	36,  // 64: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	35,  // 65: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	85,  // 66: realmfs.FileChange.stamp:type_name -> realmfs.Stamp
+	79,  // 67: realmfs.Staged.object:type_name -> realmfs.Object
+	69,  // 68: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	76,  // 69: realmfs.Make.place:type_name -> realmfs.Place
+	76,  // 70: realmfs.Link.place:type_name -> realmfs.Place
+	76,  // 71: realmfs.Remove.place:type_name -> realmfs.Place
+	39,  // 72: realmfs.Remove.remover:type_name -> realmfs.Remover
+	76,  // 73: realmfs.Rename.from:type_name -> realmfs.Place
+	76,  // 74: realmfs.Rename.to:type_name -> realmfs.Place
+	39,  // 75: realmfs.Rename.remover:type_name -> realmfs.Remover
+	35,  // 76: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	70,  // 77: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
+	71,  // 78: realmfs.SetAttr.provenance:type_name -> realmfs.SetAttr.Provenance
+	86,  // 79: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,   // 80: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	44,  // 81: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,   // 82: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	87,  // 83: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,   // 84: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	87,  // 85: realmfs.JudgeReply.successors:type_name -> realmfs.Version
+	75,  // 86: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,   // 87: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	87,  // 88: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	87,  // 89: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	75,  // 90: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,   // 91: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,   // 92: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	64,  // 93: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
+	72,  // 94: realmfs.ShardStatus.recalls:type_name -> realmfs.ShardStatus.Recall
+	2,   // 95: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,   // 96: realmfs.LossRequest.header:type_name -> realmfs.Header
+	87,  // 97: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,   // 98: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	87,  // 99: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,   // 100: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	87,  // 101: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	73,  // 102: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,   // 103: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	74,  // 104: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	63,  // 105: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
+	79,  // 106: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	83,  // 107: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	84,  // 108: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	88,  // 109: realmfs.SetAttr.Provenance.acceptance:type_name -> realmfs.Acceptance
+	85,  // 110: realmfs.SetAttr.Provenance.stamp:type_name -> realmfs.Stamp
+	77,  // 111: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -6329,7 +6674,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_types_proto_init()
-	file_shard_proto_msgTypes[26].OneofWrappers = []any{
+	file_shard_proto_msgTypes[28].OneofWrappers = []any{
 		(*Step_Changes)(nil),
 		(*Step_Make)(nil),
 		(*Step_Link)(nil),
@@ -6339,15 +6684,15 @@ func file_shard_proto_init() {
 		(*Step_SetXattr)(nil),
 		(*Step_SetLock)(nil),
 	}
-	file_shard_proto_msgTypes[29].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[38].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[31].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,7 @@ type ReadCachedRequest struct {
 	Size          uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`         // About how long the whole version is. It only paces the fetch.
 	Warm          bool                   `protobuf:"varint,5,opt,name=warm,proto3" json:"warm,omitempty"`         // The cache puts the whole version on its disk, and sends no bytes.
 	Attested      bool                   `protobuf:"varint,6,opt,name=attested,proto3" json:"attested,omitempty"` // The caller needs the attestation too. The range is then of whole blocks.
+	Blob          *BlobRequest           `protobuf:"bytes,7,opt,name=blob,proto3" json:"blob,omitempty"`          // In place of all the rest. From level 4 on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +106,13 @@ func (x *ReadCachedRequest) GetAttested() bool {
 		return x.Attested
 	}
 	return false
+}
+
+func (x *ReadCachedRequest) GetBlob() *BlobRequest {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
 }
 
 type ReadCachedReply struct {
@@ -260,14 +268,15 @@ var File_site_proto protoreflect.FileDescriptor
 const file_site_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"site.proto\x12\arealmfs\x1a\vtypes.proto\"\xb3\x01\n" +
+	"site.proto\x12\arealmfs\x1a\vblobs.proto\x1a\vtypes.proto\"\xdd\x01\n" +
 	"\x11ReadCachedRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12\x12\n" +
 	"\x04warm\x18\x05 \x01(\bR\x04warm\x12\x1a\n" +
-	"\battested\x18\x06 \x01(\bR\battested\"k\n" +
+	"\battested\x18\x06 \x01(\bR\battested\x12(\n" +
+	"\x04blob\x18\a \x01(\v2\x14.realmfs.BlobRequestR\x04blob\"k\n" +
 	"\x0fReadCachedReply\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12 \n" +
@@ -296,14 +305,16 @@ var file_site_proto_goTypes = []any{
 	(*PermitCheckRequest)(nil), // 2: realmfs.PermitCheckRequest
 	(*PermitCheckReply)(nil),   // 3: realmfs.PermitCheckReply
 	(*Version)(nil),            // 4: realmfs.Version
+	(*BlobRequest)(nil),        // 5: realmfs.BlobRequest
 }
 var file_site_proto_depIdxs = []int32{
 	4, // 0: realmfs.ReadCachedRequest.version:type_name -> realmfs.Version
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: realmfs.ReadCachedRequest.blob:type_name -> realmfs.BlobRequest
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_site_proto_init() }
@@ -311,6 +322,7 @@ func file_site_proto_init() {
 	if File_site_proto != nil {
 		return
 	}
+	file_blobs_proto_init()
 	file_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

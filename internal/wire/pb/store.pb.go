@@ -1068,7 +1068,8 @@ type StoreStatus struct {
 	// Pieces that it had when it joined, that no stripe names, and that it cannot yet let go.
 	// Each column that it has yet to compare with the shards adds 1.
 	UnsettledPieces uint64 `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
-	// Forgotten stripes with a version whose piece is gone, and which it has yet to decode or to find a place for.
+	// Forgotten stripes whose parity is not known to be spare, as when a piece is gone and has yet to be decoded or to find a place.
+	// Each column that it has yet to compare with the shards adds 1.
 	UndecodedStripes uint64   `protobuf:"varint,391,opt,name=undecoded_stripes,json=undecodedStripes,proto3" json:"undecoded_stripes,omitempty"`
 	Clock            int64    `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"` // In seconds since 1970.
 	Program          *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
@@ -1330,10 +1331,16 @@ type GroupStatus struct {
 	Bytes  uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`   // On the disk, without garbage.
 	Behind bool                   `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"` // The store lacks versions, or has yet to find out.
 	// Versions that the store lacks, as do all the group's other stores that are up.
-	Sourceless    uint64 `protobuf:"varint,4,opt,name=sourceless,proto3" json:"sourceless,omitempty"`
-	Stalled       bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`               // It lacks nothing but those.
-	Missing       uint64 `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`               // All that it knows that it lacks.
-	CutOff        bool   `protobuf:"varint,240,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // For a minute it has fetched nothing, because stores that are up did not answer.
+	Sourceless uint64 `protobuf:"varint,4,opt,name=sourceless,proto3" json:"sourceless,omitempty"`
+	Stalled    bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`               // It lacks nothing but those.
+	Missing    uint64 `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`               // All that it knows that it lacks.
+	CutOff     bool   `protobuf:"varint,240,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // For a minute it has fetched nothing, because stores that are up did not answer.
+	// While a recovery is pending: the store is no member, and has yet to see that the members have all that it holds.
+	Unshared bool `protobuf:"varint,7,opt,name=unshared,proto3" json:"unshared,omitempty"`
+	// With `unshared`, of a column that the map lacks: the width of its set, if the store has a description.
+	DataColumns   uint32 `protobuf:"varint,8,opt,name=data_columns,json=dataColumns,proto3" json:"data_columns,omitempty"`
+	ParityColumns uint32 `protobuf:"varint,9,opt,name=parity_columns,json=parityColumns,proto3" json:"parity_columns,omitempty"`
+	OnlyTrash     bool   `protobuf:"varint,1500,opt,name=only_trash,json=onlyTrash,proto3" json:"only_trash,omitempty"` // `bytes` are only the headers of versions in the trash.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1424,131 @@ func (x *GroupStatus) GetCutOff() bool {
 	return false
 }
 
+func (x *GroupStatus) GetUnshared() bool {
+	if x != nil {
+		return x.Unshared
+	}
+	return false
+}
+
+func (x *GroupStatus) GetDataColumns() uint32 {
+	if x != nil {
+		return x.DataColumns
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetParityColumns() uint32 {
+	if x != nil {
+		return x.ParityColumns
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetOnlyTrash() bool {
+	if x != nil {
+		return x.OnlyTrash
+	}
+	return false
+}
+
+// Progress asks a store about the writes of some sessions. It follows those from the first question on.
+type ProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []uint64               `protobuf:"varint,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressRequest) Reset() {
+	*x = ProgressRequest{}
+	mi := &file_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressRequest) ProtoMessage() {}
+
+func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
+func (*ProgressRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProgressRequest) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+type ProgressReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Latest        []*Version             `protobuf:"bytes,1,rep,name=latest,proto3" json:"latest,omitempty"`           // For each session and group, the one that was stored last. It has only those and its number.
+	Delayed       []uint64               `protobuf:"varint,2,rep,packed,name=delayed,proto3" json:"delayed,omitempty"` // The sessions of which the store has had a write in hand for over a second.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressReply) Reset() {
+	*x = ProgressReply{}
+	mi := &file_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressReply) ProtoMessage() {}
+
+func (x *ProgressReply) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressReply.ProtoReflect.Descriptor instead.
+func (*ProgressReply) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ProgressReply) GetLatest() []*Version {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *ProgressReply) GetDelayed() []uint64 {
+	if x != nil {
+		return x.Delayed
+	}
+	return nil
+}
+
 // Inventory lists the versions that a store holds of one group, ordered by
 // shard, session and number.
 type InventoryRequest struct {
@@ -1431,7 +1563,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1575,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1588,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InventoryRequest) GetGroup() uint32 {
@@ -1498,7 +1630,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1642,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1655,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryReply) GetVersions() []*Version {
@@ -1557,7 +1689,7 @@ type WriteRequest_Extent struct {
 
 func (x *WriteRequest_Extent) Reset() {
 	*x = WriteRequest_Extent{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1701,7 @@ func (x *WriteRequest_Extent) String() string {
 func (*WriteRequest_Extent) ProtoMessage() {}
 
 func (x *WriteRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1864,7 @@ const file_store_proto_rawDesc = "" +
 	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12,\n" +
 	"\x11undecoded_stripes\x18\x87\x03 \x01(\x04R\x10undecodedStripes\x12\x15\n" +
 	"\x05clock\x18\xd6\x03 \x01(\x03R\x05clock\x12+\n" +
-	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb9\x01\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xbf\x02\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -1742,7 +1874,17 @@ const file_store_proto_rawDesc = "" +
 	"sourceless\x12\x18\n" +
 	"\astalled\x18\x05 \x01(\bR\astalled\x12\x18\n" +
 	"\amissing\x18\x06 \x01(\x04R\amissing\x12\x18\n" +
-	"\acut_off\x18\xf0\x01 \x01(\bR\x06cutOff\"~\n" +
+	"\acut_off\x18\xf0\x01 \x01(\bR\x06cutOff\x12\x1a\n" +
+	"\bunshared\x18\a \x01(\bR\bunshared\x12!\n" +
+	"\fdata_columns\x18\b \x01(\rR\vdataColumns\x12%\n" +
+	"\x0eparity_columns\x18\t \x01(\rR\rparityColumns\x12\x1e\n" +
+	"\n" +
+	"only_trash\x18\xdc\v \x01(\bR\tonlyTrash\"-\n" +
+	"\x0fProgressRequest\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions\"S\n" +
+	"\rProgressReply\x12(\n" +
+	"\x06latest\x18\x01 \x03(\v2\x10.realmfs.VersionR\x06latest\x12\x18\n" +
+	"\adelayed\x18\x02 \x03(\x04R\adelayed\"~\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
 	"\x05after\x18\x02 \x01(\v2\x10.realmfs.VersionR\x05after\x12\x16\n" +
@@ -1766,7 +1908,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_store_proto_goTypes = []any{
 	(ReserveRequest_Need)(0),    // 0: realmfs.ReserveRequest.Need
 	(ReadRequest_Route)(0),      // 1: realmfs.ReadRequest.Route
@@ -1783,46 +1925,49 @@ var file_store_proto_goTypes = []any{
 	(*Overwrite)(nil),           // 12: realmfs.Overwrite
 	(*StoreStatus)(nil),         // 13: realmfs.StoreStatus
 	(*GroupStatus)(nil),         // 14: realmfs.GroupStatus
-	(*InventoryRequest)(nil),    // 15: realmfs.InventoryRequest
-	(*InventoryReply)(nil),      // 16: realmfs.InventoryReply
-	(*WriteRequest_Extent)(nil), // 17: realmfs.WriteRequest.Extent
-	(*Version)(nil),             // 18: realmfs.Version
-	(*Context)(nil),             // 19: realmfs.Context
-	(*LogPoint)(nil),            // 20: realmfs.LogPoint
-	(*Program)(nil),             // 21: realmfs.Program
+	(*ProgressRequest)(nil),     // 15: realmfs.ProgressRequest
+	(*ProgressReply)(nil),       // 16: realmfs.ProgressReply
+	(*InventoryRequest)(nil),    // 17: realmfs.InventoryRequest
+	(*InventoryReply)(nil),      // 18: realmfs.InventoryReply
+	(*WriteRequest_Extent)(nil), // 19: realmfs.WriteRequest.Extent
+	(*Version)(nil),             // 20: realmfs.Version
+	(*Context)(nil),             // 21: realmfs.Context
+	(*LogPoint)(nil),            // 22: realmfs.LogPoint
+	(*Program)(nil),             // 23: realmfs.Program
 }
 var file_store_proto_depIdxs = []int32{
-	18, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
-	18, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
-	17, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
-	19, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	18, // 4: realmfs.ForwardRequest.version:type_name -> realmfs.Version
-	17, // 5: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
+	20, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
+	20, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
+	19, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
+	21, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
+	20, // 4: realmfs.ForwardRequest.version:type_name -> realmfs.Version
+	19, // 5: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
 	0,  // 6: realmfs.ReserveRequest.need:type_name -> realmfs.ReserveRequest.Need
 	0,  // 7: realmfs.ProspectRequest.need:type_name -> realmfs.ReserveRequest.Need
-	18, // 8: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	20, // 8: realmfs.ReadRequest.version:type_name -> realmfs.Version
 	1,  // 9: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
-	19, // 10: realmfs.ReadReply.context:type_name -> realmfs.Context
-	18, // 11: realmfs.ReadReply.family:type_name -> realmfs.Version
-	18, // 12: realmfs.Notices.keep:type_name -> realmfs.Version
-	18, // 13: realmfs.Notices.clone:type_name -> realmfs.Version
-	18, // 14: realmfs.Notices.release:type_name -> realmfs.Version
-	18, // 15: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	21, // 10: realmfs.ReadReply.context:type_name -> realmfs.Context
+	20, // 11: realmfs.ReadReply.family:type_name -> realmfs.Version
+	20, // 12: realmfs.Notices.keep:type_name -> realmfs.Version
+	20, // 13: realmfs.Notices.clone:type_name -> realmfs.Version
+	20, // 14: realmfs.Notices.release:type_name -> realmfs.Version
+	20, // 15: realmfs.Notices.unsettled:type_name -> realmfs.Version
 	12, // 16: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	20, // 17: realmfs.Notices.point:type_name -> realmfs.LogPoint
-	18, // 18: realmfs.Overwrite.version:type_name -> realmfs.Version
-	18, // 19: realmfs.Overwrite.base:type_name -> realmfs.Version
+	22, // 17: realmfs.Notices.point:type_name -> realmfs.LogPoint
+	20, // 18: realmfs.Overwrite.version:type_name -> realmfs.Version
+	20, // 19: realmfs.Overwrite.base:type_name -> realmfs.Version
 	14, // 20: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	21, // 21: realmfs.StoreStatus.program:type_name -> realmfs.Program
-	18, // 22: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	18, // 23: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	18, // 24: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	18, // 25: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 21: realmfs.StoreStatus.program:type_name -> realmfs.Program
+	20, // 22: realmfs.ProgressReply.latest:type_name -> realmfs.Version
+	20, // 23: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	20, // 24: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	20, // 25: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	20, // 26: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1837,7 +1982,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

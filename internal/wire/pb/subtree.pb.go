@@ -109,6 +109,7 @@ type SubtreeReply struct {
 	Asked         *ListReply             `protobuf:"bytes,3,opt,name=asked,proto3" json:"asked,omitempty"`       // The inodes that the request named, with their maps. It has no directory and no entries.
 	Crowded       bool                   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`  // As in LookupReply.
 	Point         *LogPoint              `protobuf:"bytes,5,opt,name=point,proto3" json:"point,omitempty"`
+	Large         []uint64               `protobuf:"varint,6,rep,packed,name=large,proto3" json:"large,omitempty"` // Some directories that have too many entries to be listed unless they are needed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *SubtreeReply) GetPoint() *LogPoint {
 	return nil
 }
 
+func (x *SubtreeReply) GetLarge() []uint64 {
+	if x != nil {
+		return x.Large
+	}
+	return nil
+}
+
 var File_subtree_proto protoreflect.FileDescriptor
 
 const file_subtree_proto_rawDesc = "" +
@@ -188,13 +196,14 @@ const file_subtree_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04inos\x18\x03 \x03(\x04R\x04inos\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\rR\aentries\x12\x16\n" +
-	"\x06needed\x18\x05 \x01(\bR\x06needed\"\xc7\x01\n" +
+	"\x06needed\x18\x05 \x01(\bR\x06needed\"\xdd\x01\n" +
 	"\fSubtreeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12.\n" +
 	"\blistings\x18\x02 \x03(\v2\x12.realmfs.ListReplyR\blistings\x12(\n" +
 	"\x05asked\x18\x03 \x01(\v2\x12.realmfs.ListReplyR\x05asked\x12\x18\n" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x12'\n" +
-	"\x05point\x18\x05 \x01(\v2\x11.realmfs.LogPointR\x05pointB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x05point\x18\x05 \x01(\v2\x11.realmfs.LogPointR\x05point\x12\x14\n" +
+	"\x05large\x18\x06 \x03(\x04R\x05largeB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_subtree_proto_rawDescOnce sync.Once

@@ -627,9 +627,11 @@ func (x *SessionsRequest) GetAfter() uint64 {
 }
 
 type SessionsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []*SessionsReply_State `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"` // In the order of their ids.
-	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`    // 0 at the end.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*SessionsReply_State `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"` // In the order of their ids.
+	Resume   uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`    // 0 at the end.
+	// The credentials that have stuck clients for which the list has no room. They have only a name and a serial.
+	Overflowing   []*Holder `protobuf:"bytes,1500,rep,name=overflowing,proto3" json:"overflowing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *SessionsReply) GetResume() uint64 {
 		return x.Resume
 	}
 	return 0
+}
+
+func (x *SessionsReply) GetOverflowing() []*Holder {
+	if x != nil {
+		return x.Overflowing
+	}
+	return nil
 }
 
 type ResetRequest struct {
@@ -1890,6 +1899,7 @@ type MetaReport struct {
 	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`      // and whether it has most of that.
 	Behind        uint64                 `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`      // A bit for each seat of its crew that is not abreast in some group that it leads.
 	Stranded      bool                   `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"` // It is an heir, and has long failed to fetch its seat's data.
+	Slow          bool                   `protobuf:"varint,11,opt,name=slow,proto3" json:"slow,omitempty"`         // A group that it leads has lately taken over a second for an entry.
 	Program       *Program               `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1995,6 +2005,13 @@ func (x *MetaReport) GetStranded() bool {
 	return false
 }
 
+func (x *MetaReport) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 func (x *MetaReport) GetProgram() *Program {
 	if x != nil {
 		return x.Program
@@ -2004,9 +2021,11 @@ func (x *MetaReport) GetProgram() *Program {
 
 type MetaReportReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roster        *Cluster               `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`  // If it is newer.
-	Outage        bool                   `protobuf:"varint,2,opt,name=outage,proto3" json:"outage,omitempty"` // Some group seems to have no leader.
-	Copy          *Seat                  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`      // A seat that is being drained, whose data this spare should copy.
+	Roster        *Cluster               `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`      // If it is newer.
+	Outage        bool                   `protobuf:"varint,2,opt,name=outage,proto3" json:"outage,omitempty"`     // Some group seems to have no leader.
+	Copy          *Seat                  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`          // A seat that is being drained, whose data this spare should copy.
+	Slow          bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`         // Some node has just reported that.
+	Sessions      uint32                 `protobuf:"varint,5,opt,name=sessions,proto3" json:"sessions,omitempty"` // How many the cluster has.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2079,20 @@ func (x *MetaReportReply) GetCopy() *Seat {
 		return x.Copy
 	}
 	return nil
+}
+
+func (x *MetaReportReply) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
+func (x *MetaReportReply) GetSessions() uint32 {
+	if x != nil {
+		return x.Sessions
+	}
+	return 0
 }
 
 // ArrangeRequest makes one change to the roster, and is answered with the result.
@@ -2620,10 +2653,11 @@ const file_timeline_proto_rawDesc = "" +
 	"\n" +
 	"attest_key\x18\x87\x03 \x01(\fR\tattestKey\"'\n" +
 	"\x0fSessionsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"\x89\x02\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"\xbd\x02\n" +
 	"\rSessionsReply\x128\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x12\x16\n" +
-	"\x06resume\x18\x02 \x01(\x04R\x06resume\x1a\xa5\x01\n" +
+	"\x06resume\x18\x02 \x01(\x04R\x06resume\x122\n" +
+	"\voverflowing\x18\xdc\v \x03(\v2\x0f.realmfs.HolderR\voverflowing\x1a\xa5\x01\n" +
 	"\x05State\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12\x14\n" +
@@ -2740,7 +2774,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\rCallBackReply\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\"%\n" +
 	"\vSecretReply\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xc2\x02\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\"\xd6\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2755,12 +2789,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
 	"\x06behind\x18\t \x01(\x04R\x06behind\x12\x1a\n" +
 	"\bstranded\x18\n" +
-	" \x01(\bR\bstranded\x12+\n" +
-	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"v\n" +
+	" \x01(\bR\bstranded\x12\x12\n" +
+	"\x04slow\x18\v \x01(\bR\x04slow\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xa6\x01\n" +
 	"\x0fMetaReportReply\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06outage\x18\x02 \x01(\bR\x06outage\x12!\n" +
-	"\x04copy\x18\x03 \x01(\v2\r.realmfs.SeatR\x04copy\"\x96\x01\n" +
+	"\x04copy\x18\x03 \x01(\v2\r.realmfs.SeatR\x04copy\x12\x12\n" +
+	"\x04slow\x18\x04 \x01(\bR\x04slow\x12\x1a\n" +
+	"\bsessions\x18\x05 \x01(\rR\bsessions\"\x96\x01\n" +
 	"\x0eArrangeRequest\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x12\x16\n" +
@@ -2841,16 +2878,17 @@ var file_timeline_proto_goTypes = []any{
 	(*Activity)(nil),               // 33: realmfs.Activity
 	(*MapChange)(nil),              // 34: realmfs.MapChange
 	(*Cluster)(nil),                // 35: realmfs.Cluster
-	(*Snapshot)(nil),               // 36: realmfs.Snapshot
-	(*LogPoint)(nil),               // 37: realmfs.LogPoint
-	(*StoreNote)(nil),              // 38: realmfs.StoreNote
-	(*Recovery)(nil),               // 39: realmfs.Recovery
-	(*Backups)(nil),                // 40: realmfs.Backups
-	(*StoreStatus)(nil),            // 41: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 42: realmfs.ExpiringCredential
-	(*UnreachableStore)(nil),       // 43: realmfs.UnreachableStore
-	(*Seat)(nil),                   // 44: realmfs.Seat
-	(*Session)(nil),                // 45: realmfs.Session
+	(*Holder)(nil),                 // 36: realmfs.Holder
+	(*Snapshot)(nil),               // 37: realmfs.Snapshot
+	(*LogPoint)(nil),               // 38: realmfs.LogPoint
+	(*StoreNote)(nil),              // 39: realmfs.StoreNote
+	(*Recovery)(nil),               // 40: realmfs.Recovery
+	(*Backups)(nil),                // 41: realmfs.Backups
+	(*StoreStatus)(nil),            // 42: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 43: realmfs.ExpiringCredential
+	(*UnreachableStore)(nil),       // 44: realmfs.UnreachableStore
+	(*Seat)(nil),                   // 45: realmfs.Seat
+	(*Session)(nil),                // 46: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	32, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
@@ -2858,43 +2896,44 @@ var file_timeline_proto_depIdxs = []int32{
 	34, // 2: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
 	35, // 3: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
 	30, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	10, // 5: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	36, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	10, // 7: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	36, // 8: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	36, // 9: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	37, // 10: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	38, // 11: realmfs.JoinRequest.note:type_name -> realmfs.StoreNote
-	34, // 12: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	35, // 13: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	39, // 14: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	37, // 15: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	40, // 16: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	41, // 17: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	37, // 18: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	34, // 19: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	35, // 20: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	39, // 21: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	37, // 22: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	40, // 23: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	37, // 24: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	34, // 25: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	42, // 26: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	31, // 27: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	43, // 28: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
-	39, // 29: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	31, // 30: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	40, // 31: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	32, // 32: realmfs.MetaReport.program:type_name -> realmfs.Program
-	35, // 33: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	44, // 34: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 35: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	45, // 36: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	36, // 5: realmfs.SessionsReply.overflowing:type_name -> realmfs.Holder
+	10, // 6: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	37, // 7: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	10, // 8: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	37, // 9: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	37, // 10: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	38, // 11: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	39, // 12: realmfs.JoinRequest.note:type_name -> realmfs.StoreNote
+	34, // 13: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	35, // 14: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	40, // 15: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	38, // 16: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	41, // 17: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	42, // 18: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	38, // 19: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	34, // 20: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	35, // 21: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	40, // 22: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	38, // 23: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	41, // 24: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	38, // 25: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	34, // 26: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	43, // 27: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	31, // 28: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	44, // 29: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	40, // 30: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 31: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	41, // 32: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 33: realmfs.MetaReport.program:type_name -> realmfs.Program
+	35, // 34: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	45, // 35: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 36: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	46, // 37: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

@@ -137,7 +137,7 @@ func (x Recovery_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Recovery_Stage.Descriptor instead.
 func (Recovery_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20, 0}
+	return file_types_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Empty struct {
@@ -588,8 +588,18 @@ type Inode struct {
 	OpenIn []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
 	// Those of them whose bytes another session has since truncated away.
 	Superseded []uint64 `protobuf:"varint,270,rep,packed,name=superseded,proto3" json:"superseded,omitempty"`
-	// A writer's session ended before it had closed the file, and nobody has changed the contents since.
+	// From level 4 on: the writer, and those in open_in, if they have asked with AcquireRequest.only_reads and have changed nothing.
+	Readers []uint64 `protobuf:"varint,940,rep,packed,name=readers,proto3" json:"readers,omitempty"`
+	// A writer died, was cut off or was refused a change before it had closed the file, and nobody has rewritten that since.
 	Abandoned bool `protobuf:"varint,271,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// From level 4 on: when the newest finished contents were written that its name has lost, or 0. See wire.HistoryOf.
+	Displaced int64 `protobuf:"varint,1400,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// From level 4 on: the same, for contents that left its name for an unrelated one. It ends when this inode does so too.
+	Reused int64 `protobuf:"varint,1401,opt,name=reused,proto3" json:"reused,omitempty"`
+	// From level 4 on: its contents were finished when a writer last took its lease or a mark, and have not changed since.
+	Intact bool `protobuf:"varint,1402,opt,name=intact,proto3" json:"intact,omitempty"`
+	// Levels 2 and 3 kept counts instead, in the fields from here to patched_index. Of those, level 4 keeps
+	// only patches, written_mtime, forerunners and moved_at. It folds the rest into `displaced` when it next changes the contents or a name.
 	// How often all the contents under its name have been replaced, by a truncation or by a rename
 	// over it, and the size of what was replaced last. That is 0 if its writer had not finished.
 	Rewrites     uint32 `protobuf:"varint,170,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
@@ -606,7 +616,7 @@ type Inode struct {
 	EarlierSize   uint64        `protobuf:"varint,768,opt,name=earlier_size,json=earlierSize,proto3" json:"earlier_size,omitempty"`       // From level 3 on: the largest value that replaced_size has had under its name before this one.
 	Forerunners   []*Forerunner `protobuf:"bytes,766,rep,name=forerunners,proto3" json:"forerunners,omitempty"`                           // Of a directory, from level 3 on.
 	MovedAt       uint64        `protobuf:"varint,767,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`                   // From level 3 on: the position at which a directory was last renamed, or 0.
-	// From level 3 on, for contents that were amended since written_index: their mtime before that. See FileChange.
+	// From level 4 on: the mtime of its contents, if a program has since set another. At level 3: their mtime before an amendment.
 	WrittenMtime int64 `protobuf:"varint,880,opt,name=written_mtime,json=writtenMtime,proto3" json:"written_mtime,omitempty"`
 	// From level 3 on: how many handles have overwritten a part of the finished contents since the last rewrite, and if any has, the index of the last change.
 	Patches       uint32 `protobuf:"varint,882,opt,name=patches,proto3" json:"patches,omitempty"`
@@ -629,8 +639,11 @@ type Inode struct {
 	// Drawn at random by its maker, and never changed. Inodes of earlier releases have 0. See wire.TagsDiffer.
 	Tag uint64 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	// POSIX ACLs, as package acl describes them. An extended attribute with the name of one means nothing.
-	AccessAcl     []byte `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
-	DefaultAcl    []byte `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	AccessAcl  []byte `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	DefaultAcl []byte `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
+	// From level 4 on. Each change to the contents replaces the first, and clears the second.
+	Stamp         *Stamp      `protobuf:"bytes,19,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Acceptance    *Acceptance `protobuf:"bytes,20,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,9 +839,37 @@ func (x *Inode) GetSuperseded() []uint64 {
 	return nil
 }
 
+func (x *Inode) GetReaders() []uint64 {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
 func (x *Inode) GetAbandoned() bool {
 	if x != nil {
 		return x.Abandoned
+	}
+	return false
+}
+
+func (x *Inode) GetDisplaced() int64 {
+	if x != nil {
+		return x.Displaced
+	}
+	return 0
+}
+
+func (x *Inode) GetReused() int64 {
+	if x != nil {
+		return x.Reused
+	}
+	return 0
+}
+
+func (x *Inode) GetIntact() bool {
+	if x != nil {
+		return x.Intact
 	}
 	return false
 }
@@ -1001,18 +1042,213 @@ func (x *Inode) GetDefaultAcl() []byte {
 	return nil
 }
 
+func (x *Inode) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Inode) GetAcceptance() *Acceptance {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
+// Stamp says who changed a regular file's contents last. The holder of the write lease works it out.
+type Stamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"` // At most wire.MaxHost bytes.
+	Uid   *uint32                `protobuf:"varint,2,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
+	// These are 0 unless the writer was a task of a take (see package take).
+	Take uint64 `protobuf:"fixed64,3,opt,name=take,proto3" json:"take,omitempty"`
+	Step uint32 `protobuf:"fixed32,4,opt,name=step,proto3" json:"step,omitempty"`
+	Task uint64 `protobuf:"fixed64,5,opt,name=task,proto3" json:"task,omitempty"`
+	// The take answers for all bytes but [foreign_from, foreign_to).
+	ForeignFrom   uint64 `protobuf:"varint,6,opt,name=foreign_from,json=foreignFrom,proto3" json:"foreign_from,omitempty"`
+	ForeignTo     uint64 `protobuf:"varint,7,opt,name=foreign_to,json=foreignTo,proto3" json:"foreign_to,omitempty"`
+	Spoilt        bool   `protobuf:"varint,8,opt,name=spoilt,proto3" json:"spoilt,omitempty"` // Some of those were written by a task of the take that had been refused an input.
+	Copied        bool   `protobuf:"varint,9,opt,name=copied,proto3" json:"copied,omitempty"` // It has been set by SetAttr, as for a copy.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_types_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Stamp) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Stamp) GetUid() uint32 {
+	if x != nil && x.Uid != nil {
+		return *x.Uid
+	}
+	return 0
+}
+
+func (x *Stamp) GetTake() uint64 {
+	if x != nil {
+		return x.Take
+	}
+	return 0
+}
+
+func (x *Stamp) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Stamp) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Stamp) GetForeignFrom() uint64 {
+	if x != nil {
+		return x.ForeignFrom
+	}
+	return 0
+}
+
+func (x *Stamp) GetForeignTo() uint64 {
+	if x != nil {
+		return x.ForeignTo
+	}
+	return 0
+}
+
+func (x *Stamp) GetSpoilt() bool {
+	if x != nil {
+		return x.Spoilt
+	}
+	return false
+}
+
+func (x *Stamp) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+// Acceptance says that a take counts the present contents as one of its files.
+type Acceptance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipt       uint64                 `protobuf:"fixed64,1,opt,name=receipt,proto3" json:"receipt,omitempty"` // A digest of the take's id and the file's path.
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	ByHand        bool                   `protobuf:"varint,3,opt,name=by_hand,json=byHand,proto3" json:"by_hand,omitempty"`
+	Shape         uint32                 `protobuf:"fixed32,4,opt,name=shape,proto3" json:"shape,omitempty"` // A digest of a picture's size and channels, or 0.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acceptance) Reset() {
+	*x = Acceptance{}
+	mi := &file_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acceptance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acceptance) ProtoMessage() {}
+
+func (x *Acceptance) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acceptance.ProtoReflect.Descriptor instead.
+func (*Acceptance) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Acceptance) GetReceipt() uint64 {
+	if x != nil {
+		return x.Receipt
+	}
+	return 0
+}
+
+func (x *Acceptance) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Acceptance) GetByHand() bool {
+	if x != nil {
+		return x.ByHand
+	}
+	return false
+}
+
+func (x *Acceptance) GetShape() uint32 {
+	if x != nil {
+		return x.Shape
+	}
+	return 0
+}
+
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
-	Type          uint32                 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"` // The S_IFMT bits.
+	Type          uint32                 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`  // The S_IFMT bits.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"` // The inode's. It is 0 in a name from before level 4, and in one that a rollback, a clone or a recovery has made.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_types_proto_msgTypes[7]
+	mi := &file_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1260,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[7]
+	mi := &file_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1273,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{7}
+	return file_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1061,6 +1297,13 @@ func (x *Entry) GetType() uint32 {
 	return 0
 }
 
+func (x *Entry) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 // Place is a name in a directory.
 type Place struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1315,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_types_proto_msgTypes[8]
+	mi := &file_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1327,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[8]
+	mi := &file_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1340,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{8}
+	return file_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Place) GetDir() uint64 {
@@ -1142,7 +1385,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_types_proto_msgTypes[9]
+	mi := &file_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1397,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[9]
+	mi := &file_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1410,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{9}
+	return file_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetSequence() uint64 {
@@ -1303,7 +1546,7 @@ type Hidden struct {
 
 func (x *Hidden) Reset() {
 	*x = Hidden{}
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1558,7 @@ func (x *Hidden) String() string {
 func (*Hidden) ProtoMessage() {}
 
 func (x *Hidden) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1571,7 @@ func (x *Hidden) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hidden.ProtoReflect.Descriptor instead.
 func (*Hidden) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{10}
+	return file_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hidden) GetCredential() string {
@@ -1369,7 +1612,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1624,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1637,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{11}
+	return file_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetUid() uint32 {
@@ -1426,7 +1669,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1681,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1694,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{12}
+	return file_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holder) GetName() string {
@@ -1507,7 +1750,7 @@ type ExpiringCredential struct {
 
 func (x *ExpiringCredential) Reset() {
 	*x = ExpiringCredential{}
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1762,7 @@ func (x *ExpiringCredential) String() string {
 func (*ExpiringCredential) ProtoMessage() {}
 
 func (x *ExpiringCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1775,7 @@ func (x *ExpiringCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringCredential.ProtoReflect.Descriptor instead.
 func (*ExpiringCredential) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{13}
+	return file_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExpiringCredential) GetName() string {
@@ -1569,7 +1812,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1824,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1837,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{14}
+	return file_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1659,7 +1902,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1914,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1927,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{15}
+	return file_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Store) GetId() uint32 {
@@ -1810,7 +2053,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2065,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2078,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16}
+	return file_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Group) GetId() uint32 {
@@ -1901,7 +2144,7 @@ type Coding struct {
 
 func (x *Coding) Reset() {
 	*x = Coding{}
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2156,7 @@ func (x *Coding) String() string {
 func (*Coding) ProtoMessage() {}
 
 func (x *Coding) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2169,7 @@ func (x *Coding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coding.ProtoReflect.Descriptor instead.
 func (*Coding) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17}
+	return file_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Coding) GetEnabled() bool {
@@ -1978,7 +2221,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2233,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2246,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MapChange) GetPosition() uint64 {
@@ -2059,7 +2302,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2314,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2327,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cluster) GetId() uint64 {
@@ -2198,7 +2441,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2453,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2466,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20}
+	return file_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recovery) GetEra() uint64 {
@@ -2306,7 +2549,7 @@ type LogPoint struct {
 
 func (x *LogPoint) Reset() {
 	*x = LogPoint{}
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2561,7 @@ func (x *LogPoint) String() string {
 func (*LogPoint) ProtoMessage() {}
 
 func (x *LogPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2574,7 @@ func (x *LogPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
 func (*LogPoint) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{21}
+	return file_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogPoint) GetEra() uint64 {
@@ -2393,7 +2636,7 @@ type LogPoints struct {
 
 func (x *LogPoints) Reset() {
 	*x = LogPoints{}
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2648,7 @@ func (x *LogPoints) String() string {
 func (*LogPoints) ProtoMessage() {}
 
 func (x *LogPoints) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2661,7 @@ func (x *LogPoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoints.ProtoReflect.Descriptor instead.
 func (*LogPoints) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{22}
+	return file_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogPoints) GetGroups() map[uint32]*LogPoint {
@@ -2440,7 +2683,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2695,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2708,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{23}
+	return file_types_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Crew) GetSeats() []*Seat {
@@ -2502,7 +2745,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2757,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2770,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{24}
+	return file_types_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Seat) GetAddress() string {
@@ -2576,7 +2819,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2831,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2844,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{25}
+	return file_types_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Quota) GetDir() uint64 {
@@ -2692,7 +2935,7 @@ type RestoreTrace struct {
 
 func (x *RestoreTrace) Reset() {
 	*x = RestoreTrace{}
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2947,7 @@ func (x *RestoreTrace) String() string {
 func (*RestoreTrace) ProtoMessage() {}
 
 func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2960,7 @@ func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrace.ProtoReflect.Descriptor instead.
 func (*RestoreTrace) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{26}
+	return file_types_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RestoreTrace) GetNumber() uint64 {
@@ -2872,7 +3115,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3127,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3140,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{27}
+	return file_types_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Shelf) GetPosition() uint64 {
@@ -2932,7 +3175,7 @@ type Levels struct {
 
 func (x *Levels) Reset() {
 	*x = Levels{}
-	mi := &file_types_proto_msgTypes[28]
+	mi := &file_types_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3187,7 @@ func (x *Levels) String() string {
 func (*Levels) ProtoMessage() {}
 
 func (x *Levels) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[28]
+	mi := &file_types_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3200,7 @@ func (x *Levels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Levels.ProtoReflect.Descriptor instead.
 func (*Levels) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{28}
+	return file_types_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Levels) GetServers() int32 {
@@ -2985,7 +3228,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_types_proto_msgTypes[29]
+	mi := &file_types_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3240,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[29]
+	mi := &file_types_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3253,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{29}
+	return file_types_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Program) GetRelease() string {
@@ -3038,7 +3281,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_types_proto_msgTypes[30]
+	mi := &file_types_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3293,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[30]
+	mi := &file_types_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3306,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{30}
+	return file_types_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reservation) GetDir() uint64 {
@@ -3095,7 +3338,7 @@ type Forerunner struct {
 
 func (x *Forerunner) Reset() {
 	*x = Forerunner{}
-	mi := &file_types_proto_msgTypes[31]
+	mi := &file_types_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3350,7 @@ func (x *Forerunner) String() string {
 func (*Forerunner) ProtoMessage() {}
 
 func (x *Forerunner) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[31]
+	mi := &file_types_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3363,7 @@ func (x *Forerunner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forerunner.ProtoReflect.Descriptor instead.
 func (*Forerunner) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{31}
+	return file_types_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Forerunner) GetIno() uint64 {
@@ -3172,7 +3415,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[32]
+	mi := &file_types_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3427,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[32]
+	mi := &file_types_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3481,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[33]
+	mi := &file_types_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3493,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[33]
+	mi := &file_types_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3506,7 @@ func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group_Displaced.ProtoReflect.Descriptor instead.
 func (*Group_Displaced) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16, 0}
+	return file_types_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Group_Displaced) GetStore() uint32 {
@@ -3331,7 +3574,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb8\f\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xff\r\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3361,8 +3604,15 @@ const file_types_proto_rawDesc = "" +
 	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1f\n" +
 	"\n" +
 	"superseded\x18\x8e\x02 \x03(\x04R\n" +
-	"superseded\x12\x1d\n" +
-	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1b\n" +
+	"superseded\x12\x19\n" +
+	"\areaders\x18\xac\a \x03(\x04R\areaders\x12\x1d\n" +
+	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1d\n" +
+	"\tdisplaced\x18\xf8\n" +
+	" \x01(\x03R\tdisplaced\x12\x17\n" +
+	"\x06reused\x18\xf9\n" +
+	" \x01(\x03R\x06reused\x12\x17\n" +
+	"\x06intact\x18\xfa\n" +
+	" \x01(\bR\x06intact\x12\x1b\n" +
 	"\brewrites\x18\xaa\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
@@ -3389,7 +3639,11 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"access_acl\x18\x98\x02 \x01(\fR\taccessAcl\x12 \n" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fR\n" +
-	"defaultAcl\x1aj\n" +
+	"defaultAcl\x12$\n" +
+	"\x05stamp\x18\x13 \x01(\v2\x0e.realmfs.StampR\x05stamp\x123\n" +
+	"\n" +
+	"acceptance\x18\x14 \x01(\v2\x13.realmfs.AcceptanceR\n" +
+	"acceptance\x1aj\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -3397,11 +3651,30 @@ const file_types_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x11\n" +
 	"\x03end\x18\x98\x02 \x01(\x04R\x03endB\x10\n" +
-	"\x0e_unnamed_sinceJ\x06\b\xfb\x05\x10\xfc\x05J\x06\b\xf8\x05\x10\xf9\x05\"A\n" +
+	"\x0e_unnamed_sinceJ\x06\b\xfb\x05\x10\xfc\x05J\x06\b\xf8\x05\x10\xf9\x05\"\xe8\x01\n" +
+	"\x05Stamp\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12\x15\n" +
+	"\x03uid\x18\x02 \x01(\rH\x00R\x03uid\x88\x01\x01\x12\x12\n" +
+	"\x04take\x18\x03 \x01(\x06R\x04take\x12\x12\n" +
+	"\x04step\x18\x04 \x01(\aR\x04step\x12\x12\n" +
+	"\x04task\x18\x05 \x01(\x06R\x04task\x12!\n" +
+	"\fforeign_from\x18\x06 \x01(\x04R\vforeignFrom\x12\x1d\n" +
+	"\n" +
+	"foreign_to\x18\a \x01(\x04R\tforeignTo\x12\x16\n" +
+	"\x06spoilt\x18\b \x01(\bR\x06spoilt\x12\x16\n" +
+	"\x06copied\x18\t \x01(\bR\x06copiedB\x06\n" +
+	"\x04_uid\"g\n" +
+	"\n" +
+	"Acceptance\x12\x18\n" +
+	"\areceipt\x18\x01 \x01(\x06R\areceipt\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x17\n" +
+	"\aby_hand\x18\x03 \x01(\bR\x06byHand\x12\x14\n" +
+	"\x05shape\x18\x04 \x01(\aR\x05shape\"S\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
+	"\x04type\x18\x03 \x01(\rR\x04type\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"\x8f\x04\n" +
@@ -3613,7 +3886,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -3624,68 +3897,72 @@ var file_types_proto_goTypes = []any{
 	(*Object)(nil),             // 6: realmfs.Object
 	(*Xattr)(nil),              // 7: realmfs.Xattr
 	(*Inode)(nil),              // 8: realmfs.Inode
-	(*Entry)(nil),              // 9: realmfs.Entry
-	(*Place)(nil),              // 10: realmfs.Place
-	(*Snapshot)(nil),           // 11: realmfs.Snapshot
-	(*Hidden)(nil),             // 12: realmfs.Hidden
-	(*Hold)(nil),               // 13: realmfs.Hold
-	(*Holder)(nil),             // 14: realmfs.Holder
-	(*ExpiringCredential)(nil), // 15: realmfs.ExpiringCredential
-	(*Session)(nil),            // 16: realmfs.Session
-	(*Store)(nil),              // 17: realmfs.Store
-	(*Group)(nil),              // 18: realmfs.Group
-	(*Coding)(nil),             // 19: realmfs.Coding
-	(*MapChange)(nil),          // 20: realmfs.MapChange
-	(*Cluster)(nil),            // 21: realmfs.Cluster
-	(*Recovery)(nil),           // 22: realmfs.Recovery
-	(*LogPoint)(nil),           // 23: realmfs.LogPoint
-	(*LogPoints)(nil),          // 24: realmfs.LogPoints
-	(*Crew)(nil),               // 25: realmfs.Crew
-	(*Seat)(nil),               // 26: realmfs.Seat
-	(*Quota)(nil),              // 27: realmfs.Quota
-	(*RestoreTrace)(nil),       // 28: realmfs.RestoreTrace
-	(*Shelf)(nil),              // 29: realmfs.Shelf
-	(*Levels)(nil),             // 30: realmfs.Levels
-	(*Program)(nil),            // 31: realmfs.Program
-	(*Reservation)(nil),        // 32: realmfs.Reservation
-	(*Forerunner)(nil),         // 33: realmfs.Forerunner
-	(*Inode_Cut)(nil),          // 34: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 35: realmfs.Group.Displaced
-	nil,                        // 36: realmfs.LogPoints.GroupsEntry
+	(*Stamp)(nil),              // 9: realmfs.Stamp
+	(*Acceptance)(nil),         // 10: realmfs.Acceptance
+	(*Entry)(nil),              // 11: realmfs.Entry
+	(*Place)(nil),              // 12: realmfs.Place
+	(*Snapshot)(nil),           // 13: realmfs.Snapshot
+	(*Hidden)(nil),             // 14: realmfs.Hidden
+	(*Hold)(nil),               // 15: realmfs.Hold
+	(*Holder)(nil),             // 16: realmfs.Holder
+	(*ExpiringCredential)(nil), // 17: realmfs.ExpiringCredential
+	(*Session)(nil),            // 18: realmfs.Session
+	(*Store)(nil),              // 19: realmfs.Store
+	(*Group)(nil),              // 20: realmfs.Group
+	(*Coding)(nil),             // 21: realmfs.Coding
+	(*MapChange)(nil),          // 22: realmfs.MapChange
+	(*Cluster)(nil),            // 23: realmfs.Cluster
+	(*Recovery)(nil),           // 24: realmfs.Recovery
+	(*LogPoint)(nil),           // 25: realmfs.LogPoint
+	(*LogPoints)(nil),          // 26: realmfs.LogPoints
+	(*Crew)(nil),               // 27: realmfs.Crew
+	(*Seat)(nil),               // 28: realmfs.Seat
+	(*Quota)(nil),              // 29: realmfs.Quota
+	(*RestoreTrace)(nil),       // 30: realmfs.RestoreTrace
+	(*Shelf)(nil),              // 31: realmfs.Shelf
+	(*Levels)(nil),             // 32: realmfs.Levels
+	(*Program)(nil),            // 33: realmfs.Program
+	(*Reservation)(nil),        // 34: realmfs.Reservation
+	(*Forerunner)(nil),         // 35: realmfs.Forerunner
+	(*Inode_Cut)(nil),          // 36: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 37: realmfs.Group.Displaced
+	nil,                        // 38: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	33, // 4: realmfs.Inode.forerunners:type_name -> realmfs.Forerunner
-	34, // 5: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
-	13, // 6: realmfs.Snapshot.hold:type_name -> realmfs.Hold
-	13, // 7: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
-	12, // 8: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
-	14, // 9: realmfs.Session.holder:type_name -> realmfs.Holder
-	31, // 10: realmfs.Session.program:type_name -> realmfs.Program
-	35, // 11: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
-	17, // 12: realmfs.MapChange.stores:type_name -> realmfs.Store
-	18, // 13: realmfs.MapChange.groups:type_name -> realmfs.Group
-	19, // 14: realmfs.MapChange.coding:type_name -> realmfs.Coding
-	25, // 15: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	30, // 16: realmfs.Cluster.levels:type_name -> realmfs.Levels
-	1,  // 17: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	36, // 18: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	26, // 19: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 20: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 21: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 22: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 23: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	29, // 24: realmfs.RestoreTrace.shelf:type_name -> realmfs.Shelf
-	10, // 25: realmfs.Shelf.from:type_name -> realmfs.Place
-	23, // 26: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	35, // 4: realmfs.Inode.forerunners:type_name -> realmfs.Forerunner
+	36, // 5: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	9,  // 6: realmfs.Inode.stamp:type_name -> realmfs.Stamp
+	10, // 7: realmfs.Inode.acceptance:type_name -> realmfs.Acceptance
+	15, // 8: realmfs.Snapshot.hold:type_name -> realmfs.Hold
+	15, // 9: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
+	14, // 10: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
+	16, // 11: realmfs.Session.holder:type_name -> realmfs.Holder
+	33, // 12: realmfs.Session.program:type_name -> realmfs.Program
+	37, // 13: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	19, // 14: realmfs.MapChange.stores:type_name -> realmfs.Store
+	20, // 15: realmfs.MapChange.groups:type_name -> realmfs.Group
+	21, // 16: realmfs.MapChange.coding:type_name -> realmfs.Coding
+	27, // 17: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	32, // 18: realmfs.Cluster.levels:type_name -> realmfs.Levels
+	1,  // 19: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	38, // 20: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	28, // 21: realmfs.Crew.seats:type_name -> realmfs.Seat
+	12, // 22: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	13, // 23: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	13, // 24: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	12, // 25: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	31, // 26: realmfs.RestoreTrace.shelf:type_name -> realmfs.Shelf
+	12, // 27: realmfs.Shelf.from:type_name -> realmfs.Place
+	25, // 28: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -3694,13 +3971,14 @@ func file_types_proto_init() {
 		return
 	}
 	file_types_proto_msgTypes[6].OneofWrappers = []any{}
+	file_types_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

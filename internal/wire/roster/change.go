@@ -30,6 +30,16 @@ type Heard struct {
 
 func (h Heard) live() bool { return h.Report != nil && h.Silent <= liveFor }
 
+// Slow reports whether some node has just said that a group which it leads is slow.
+func (h Health) Slow() bool {
+	for _, heard := range h {
+		if heard.live() && heard.Report.Slow {
+			return true
+		}
+	}
+	return false
+}
+
 // Unheard reports whether some node has not yet had the time to report.
 func (h Health) Unheard(c *pb.Cluster) bool {
 	return slices.ContainsFunc(c.Metas, func(address string) bool { return h[address].Report == nil && h[address].Silent <= liveFor })

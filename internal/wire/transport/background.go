@@ -170,10 +170,7 @@ func (c *conn) unread() (bytes int) {
 	if c == nil {
 		return 0
 	}
-	_ = c.socket.raw.Control(func(fd uintptr) { // Both fail only on a closed socket.
-		bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
-	})
-	return bytes + c.reader.Buffered()
+	return c.socket.unread() + c.reader.Buffered()
 }
 
 // headcount counts the connections that have been used in each second.

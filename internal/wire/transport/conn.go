@@ -139,6 +139,11 @@ func (c *conn) takeTurn(ctx context.Context) bool {
 		return false
 	}
 	select {
+	case c.turn <- struct{}{}: // Asking a context for Done can be costly.
+		return true
+	default:
+	}
+	select {
 	case c.turn <- struct{}{}:
 		return true
 	case <-ctx.Done():

@@ -7,9 +7,6 @@ import (
 	"os"
 	"sync"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -21,8 +18,6 @@ import (
 const (
 	// pollFor is how long a caller looks for its replies before it sleeps.
 	pollFor = 300 * time.Microsecond
-	// maxPause is the most calls that sleep at once. Each vain poll in a row doubles their number.
-	maxPause = 255
 	// worthDialling is how many calls go the ordinary way first. A handshake costs more than a direct link
 	// saves those, and a pinned task makes fewer.
 	worthDialling = 128
@@ -31,14 +26,12 @@ const (
 // directCaller belongs to the one goroutine that is using the direct links.
 type directCaller struct {
 	sync.Mutex
-	pause, paused int
-	calls         int // Up to worthDialling.
+	calls int // Up to worthDialling.
 }
 
 // CallAll implements wire.Broadcaster. It declines at first, while a link is being dialled, and if another call is under way.
-func (n *Network) CallAll(ctx context.Context, addresses []string, request wire.Request) (replies []*wire.Reply, accepted bool) {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline || !n.direct.TryLock() {
+func (n *Network) CallAll(ctx context.Context, addresses []string, request wire.Request, deadline time.Time) (replies []*wire.Reply, accepted bool) {
+	if !n.direct.TryLock() {
 		return nil, false
 	}
 	defer n.direct.Unlock()
@@ -54,19 +47,31 @@ func (n *Network) CallAll(ctx context.Context, addresses []string, request wire.
 	}
 	replies = make([]*wire.Reply, len(links))
 	for i, l := range links {
-		if !l.conn.takeTurn(ctx) {
-			return replies, true
-		}
-		l.conn.send(ctx, header{kind: kindRequest, priority: request.Priority, method: request.Method, call: calls[i], cluster: request.Cluster}, request.Message)
+		l.conn.sendAtOnce(header{kind: kindRequest, priority: request.Priority, method: request.Method, call: calls[i], cluster: request.Cluster}.frame(request.Message))
 	}
-	n.direct.poll(links)
+	// What is done while the replies are on their way costs no time. A mount's context lets other requests in once it is asked for Done.
+	_ = ctx.Done()
+	for _, l := range links {
+		_ = l.conn.socket.SetReadDeadline(deadline) // Fails only on a closed socket.
+		l.conn.socket.poller.expect(pollFor)
+	}
 	for i, l := range links {
 		var err error
-		if replies[i], err = l.conn.readReply(calls[i], deadline); err != nil {
+		if replies[i], err = l.conn.readReply(calls[i]); err != nil {
 			l.end(err)
 		}
 	}
 	return replies, true
+}
+
+// sendAtOnce never waits. If a direct link has no room for a frame, its peer has left thousands unread, and it is closed.
+func (c *conn) sendAtOnce(frame []byte) {
+	c.turn <- struct{}{} // Only close takes it too, and briefly.
+	if len(c.socket.offer(c.seal(frame))) > 0 {
+		c.endTurn(errClosed)
+	} else {
+		c.endTurn(nil)
+	}
 }
 
 // awaitWelcome takes the place of receive on a direct link.
@@ -78,39 +83,9 @@ func (l *link) awaitWelcome() {
 	l.welcomed.Store(true)
 }
 
-// poll returns when all links have something to read, or when that is not worth polling for.
-func (d *directCaller) poll(links []*link) {
-	if d.paused > 0 {
-		d.paused--
-		return
-	}
-	for began := time.Now(); len(links) > 0; {
-		if links[0].conn.socket.isReadable() {
-			links = links[1:]
-		} else if time.Since(began) > pollFor {
-			d.paused, d.pause = d.pause, min(2*d.pause+1, maxPause)
-			return
-		}
-	}
-	d.pause = 0
-}
-
-// isReadable is also true if a read would fail.
-func (s socket) isReadable() bool {
-	ready := uintptr(1)
-	if s.raw != nil {
-		_ = s.raw.Control(func(fd uintptr) {
-			watched, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
-			ready, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
-		})
-	}
-	return ready != 0
-}
-
 // readReply skips the replies to earlier calls. It returns neither a reply nor an error if the deadline passes
 // between two frames, since the connection is still good, and a slow server must not be dialled again and again.
-func (c *conn) readReply(call uint64, deadline time.Time) (*wire.Reply, error) {
-	_ = c.socket.SetReadDeadline(deadline) // Fails only on a closed socket.
+func (c *conn) readReply(call uint64) (*wire.Reply, error) {
 	for {
 		h, err := readHeader(c.reader)
 		switch {

@@ -11,9 +11,8 @@ import (
 // callAll waits until the network accepts the call, and returns each node's answer or "none".
 func callAll(t *testing.T, n *Network, addresses []string, message string, limit time.Duration) (answers [2]string) {
 	for ; ; time.Sleep(time.Millisecond) {
-		ctx, cancel := context.WithTimeout(t.Context(), limit)
-		replies, accepted := n.CallAll(ctx, addresses, wire.Request{Method: wire.RenewAtOnce.ID, Message: []byte(message)})
-		if cancel(); !accepted {
+		replies, accepted := n.CallAll(t.Context(), addresses, wire.Request{Method: wire.RenewAtOnce.ID, Message: []byte(message)}, time.Now().Add(limit))
+		if !accepted {
 			continue
 		}
 		for i, reply := range replies {

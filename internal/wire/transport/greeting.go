@@ -12,10 +12,14 @@ import (
 //
 //	greeting  | "realmfs" | TLS (1 bit) | version (7 bits) |
 //	levels    | lowest (1) | highest (1) |
+//
+// A listener that refuses the caller's user sends the version 0, and nothing more.
 const (
 	magic   = "realmfs"
 	Version = 8
 	withTLS = 0x80
+
+	otherUser = 0
 )
 
 // Greeting returns the greeting and the levels.
@@ -35,6 +39,9 @@ func readGreeting(reader io.Reader, ours byte) error {
 	}
 	if string(greeting[:len(magic)]) != magic {
 		return fmt.Errorf("%w: the other end is not a realmfs node", errProtocol)
+	}
+	if greeting[len(magic)] == otherUser {
+		return errOtherUser
 	}
 	if theirs := greeting[len(magic)] &^ withTLS; theirs != Version {
 		return fmt.Errorf("%w: the other end speaks version %d of the realmfs protocol, and this one version %d", errProtocol, theirs, Version)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/process/overdue"
 	"github.com/realmfs/realmfs/internal/process/workers"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/lobby"
@@ -21,18 +22,25 @@ const (
 	// frameLimit is how long each framePiece bytes of a request may take to arrive, once it has begun to.
 	frameLimit = 30 * time.Second
 	framePiece = 256 << 10
+	// nextBriefCall is how long a server polls for one, if the last two have come by the same connection. A server with so few
+	// callers sleeps between their calls, and waking it takes a third of a round trip. journal/cheaper-round-trips.md has the measurements.
+	nextBriefCall = 100 * time.Microsecond
 )
 
 type server struct {
 	ctx      context.Context // Ends with stop.
 	handler  wire.Handler
 	trust    *trust // Nil without TLS.
+	private  bool   // Network.OwnUserOnly.
 	running  sync.WaitGroup
 	calls    workers.Pool
 	budget   budget
 	lobby    lobby.Lobby
 	desks    desks
 	anteroom anteroom
+	overdue  *overdue.Watch
+
+	lastBrief atomic.Pointer[poller] // Of the connection that has made the latest brief call.
 
 	callers    atomic.Int64
 	maxCallers int64 // Of all roles together. 0 is no bound.
@@ -65,7 +73,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		cancel()
 		return nil, errors.Join(err, listener.Close())
 	}
-	s := &server{ctx: ctx, trust: n.trust, handler: func(ctx context.Context, request wire.Request) wire.Reply {
+	s := &server{ctx: ctx, trust: n.trust, private: n.OwnUserOnly, overdue: n.Overdue, handler: func(ctx context.Context, request wire.Request) wire.Reply {
 		if request.Method == wire.ClockMethod && n.trust != nil {
 			return n.trust.tellTime()
 		}
@@ -99,6 +107,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 type caller struct {
 	*conn
 	ctx     context.Context // Ends with the connection.
+	brief   context.Context // The same, for a handler that may not wait.
 	end     func()          // Ends it.
 	settle  func()          // Keeps it from being ended to make room.
 	account *account
@@ -140,7 +149,7 @@ func (s *server) serve(socket net.Conn) {
 	defer account.close()
 	s.lobby.Leave(socket)
 	c := &caller{conn: conn, ctx: wire.WithOrigin(wire.WithCaller(ctx, holder), account.address), account: account, calls: map[uint64]context.CancelFunc{}}
-	c.end = func() { end(wire.ErrOverloaded) }
+	c.brief, c.end = wire.WithoutWaiting(c.ctx), func() { end(wire.ErrOverloaded) }
 	defer account.seat(c.end)()
 	c.settle = s.seat(account, c.end)
 	defer c.settle()
@@ -163,6 +172,11 @@ func (s *server) serve(socket net.Conn) {
 func (s *server) accept(ctx context.Context, end context.CancelCauseFunc, socket net.Conn) (*conn, credential.Holder, error) {
 	if s.trust != nil {
 		return s.trust.accept(ctx, end, socket, &stranger{desks: s.desks, anteroom: s.anteroom})
+	}
+	if s.private {
+		if err := admitUser(socket); err != nil {
+			return nil, credential.Holder{}, err
+		}
 	}
 	c := newConn(socket)
 	return c, credential.Anyone(), readGreeting(c.reader, 0)
@@ -223,34 +237,46 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 	var bulk []byte
 	if h.bulk > 0 {
 		bulk = wire.TakeBuffer(h.bulk)
-		request.Bulk = [][]byte{bulk[:h.bulk:h.bulk]}
+		request.Bulk, bill.bulk = [][]byte{bulk[:h.bulk:h.bulk]}, &sharedBulk{buffer: bulk}
 	}
 	if err := c.readPromptly(request.Message, bulk); err != nil {
 		bill.release()
 		return err
+	}
+	if wire.IsBrief(h.method) { // Nobody can cancel it while this goroutine reads nothing.
+		if reply := s.handler(c.brief, request); !reply.Failed {
+			reply = bill.chargeReply(reply)
+			c.reply(c.ctx, h, reply)
+			endCall(reply, bill)
+			if p := c.socket.poller; s.lastBrief.Swap(p) == p {
+				p.expect(nextBriefCall)
+			}
+			return nil
+		}
 	}
 	ctx, err := c.begin(h.call)
 	if err != nil {
 		bill.release()
 		return err
 	}
-	answer := func(reply wire.Reply) {
+	s.calls.Go(func() {
+		if h.method != wire.AwaitLead.ID { // It is meant to wait.
+			defer s.overdue.Begin().End()
+		}
 		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
-		reply = bill.chargeReply(reply)
+		reply := bill.chargeReply(s.handler(ctx, request))
 		c.reply(ctx, h, reply)
 		c.finish(h.call)
-		wire.ReturnBuffer(bulk)
-		recycle(reply)
-		bill.release()
-	}
-	if wire.IsBrief(h.method) {
-		if reply := s.handler(wire.WithoutWaiting(ctx), request); !reply.Failed {
-			answer(reply)
-			return nil
-		}
-	}
-	s.calls.Go(func() { answer(s.handler(ctx, request)) })
+		endCall(reply, bill)
+	})
 	return nil
+}
+
+func endCall(reply wire.Reply, bill *bill) {
+	bill.bulk.leave()
+	bill.borrowed.leave()
+	bill.recycle(reply)
+	bill.release()
 }
 
 // readPromptly keeps callers that stall in mid-frame from using up the budget.

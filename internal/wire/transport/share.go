@@ -180,6 +180,8 @@ type bill struct {
 	place   *list.Element // In the holding's list.
 	leaving int           // What it held when it was evicted.
 	spare   *spareTurn    // With one, the call pays for no time.
+
+	bulk, borrowed *sharedBulk // The request's own, and the one that its reply has on loan. Either may be nil.
 }
 
 // enter charges a new bill, and reports whether there was room. It needs budget.mu held.

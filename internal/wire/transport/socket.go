@@ -20,11 +20,12 @@ const (
 // process was idle, and for a small message that costs more than the call.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn // Nil for a pipe.
+	raw    syscall.RawConn // Nil for a pipe.
+	poller *poller
 }
 
 func newSocket(c net.Conn) socket {
-	s := socket{Conn: c}
+	s := socket{Conn: c, poller: &poller{}}
 	if tcp, ok := c.(*net.TCPConn); ok {
 		s.raw, _ = tcp.SyscallConn() // Fails only on nil.
 	}
@@ -45,8 +46,14 @@ func (s socket) Read(p []byte) (n int, err error) {
 	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(fd uintptr) bool {
-		n, errno = briefCall(unix.SYS_READ, fd, p[:min(len(p), briefBytes)])
-		return errno != unix.EAGAIN
+		for {
+			if n, errno = briefCall(unix.SYS_READ, fd, p[:min(len(p), briefBytes)]); errno != unix.EAGAIN {
+				s.poller.noteFound()
+				return true
+			} else if !s.poller.looksAgain(fd) {
+				return false
+			}
+		}
 	})
 	switch {
 	case err == nil && errno != 0:
@@ -55,6 +62,15 @@ func (s socket) Read(p []byte) (n int, err error) {
 		return 0, io.EOF
 	}
 	return n, err
+}
+
+// unread returns how many bytes the kernel has for Read.
+func (s socket) unread() int {
+	var bytes int32
+	_ = s.raw.Control(func(fd uintptr) { // Both fail only on a closed socket.
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&bytes)))
+	})
+	return int(bytes)
 }
 
 // offer writes what the socket takes at once, and returns the rest. It leaves a

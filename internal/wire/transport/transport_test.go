@@ -413,6 +413,20 @@ func TestIdleConnectionsEndSoonerAmongMany(t *testing.T) {
 	}
 }
 
+func TestAServerKeepsIdleConnectionsToMorePeers(t *testing.T) {
+	for links, ends := range map[int]bool{fewServerLinks: false, fewServerLinks + 1: true} {
+		n, l := New(), &link{}
+		n.own.Store(&server{})
+		l.ctx, l.end = context.WithCancelCause(t.Context())
+		for i := range links {
+			n.links[peer{address: fmt.Sprint(i)}] = l
+		}
+		if n.endIfIdle(l, 0, idleAfter); (l.ctx.Err() != nil) != ends {
+			t.Errorf("among %d links: %v", links, l.ctx.Err())
+		}
+	}
+}
+
 func TestAClientKeepsOnlyItsLatestConnectionsAndThoseInUse(t *testing.T) {
 	n := New()
 	var links []*link

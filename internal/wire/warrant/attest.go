@@ -35,6 +35,14 @@ func (k *Key) Attest(v *pb.Version, data []byte) []byte {
 	return append(attestation, ed25519.Sign(k.attester(), append(begin(attestKind).version(v), attestation...))...)
 }
 
+// AttestedLength returns the length of the version that an attestation describes, or 0 given none.
+func AttestedLength(attestation []byte) uint32 {
+	if len(attestation) < lengthSize {
+		return 0
+	}
+	return binary.BigEndian.Uint32(attestation)
+}
+
 func appendHashes(to, data []byte) []byte {
 	for block := range slices.Chunk(data, AttestedBlock) {
 		hash := sha256.Sum256(block)
@@ -49,7 +57,7 @@ func (a AttestKey) Attests(attestation []byte, v *pb.Version, offset, length int
 	if len(a) != ed25519.PublicKeySize || end < 4 || !ed25519.Verify(ed25519.PublicKey(a), append(begin(attestKind).version(v), attestation[:end]...), attestation[end:]) {
 		return false
 	}
-	total, hashes := int(binary.BigEndian.Uint32(attestation)), attestation[4:end]
+	total, hashes := int(AttestedLength(attestation)), attestation[4:end]
 	hashes = hashes[min(offset/AttestedBlock*sha256.Size, len(hashes)):]
 	return len(data) == max(min(length, total-offset), 0) && bytes.HasPrefix(hashes, appendHashes(nil, data))
 }

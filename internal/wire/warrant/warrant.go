@@ -2,13 +2,15 @@
 // to another, so that servers need not ask each other what it may do:
 //
 //	pass     timeline -> all    this credential opened this session
-//	permit   shard -> store     this credential may read this version
+//	permit   shard -> store     this credential may read this version, or its first bytes
 //	receipt  store -> shard     this store holds this version, of this length
 //	seal     shard -> itself    this shard has applied this command
 //
 // Each is an HMAC-SHA-256 of a kind and some numbers, cut to 16 bytes, under a secret
 // that the timeline draws once and gives to servers only. None expires: a version
 // never changes, and the end of a session or an incarnation is checked apart.
+//
+// The package also seals what stores and site caches pass on for the shards (blobs.go).
 //
 // Only the secret is stored, in the Raft groups, so proofs outlast any crash.
 package warrant
@@ -43,6 +45,13 @@ const (
 	sealKind
 	checkKind
 	attestKind
+	partPermitKind
+	partCheckKind
+	editionKind
+	questionKind
+	pointerKind
+	sharedSerialKind
+	nameKind
 )
 
 // NewSecret draws a cluster's secret.
@@ -113,9 +122,19 @@ func (k *Key) Permit(serial uint64, v *pb.Version) []byte {
 	return append(first, tag[:]...)
 }
 
+// PermitPart is Permit for only the first bytes of a version. Mounts and site caches know it from level.Four.
+func (k *Key) PermitPart(serial uint64, v *pb.Version, length uint32) []byte {
+	first := k.sign(begin(partPermitKind).numbers(serial, uint64(length)).version(v))
+	tag := k.recentCheckKey(serial).partTag(first, v, length)
+	return binary.BigEndian.AppendUint32(append(first, tag[:]...), length)
+}
+
 // Permits checks the proof that comes with a version. The pass of the session that
-// wrote it is as good as a permit.
+// wrote it is as good as a permit. The caller must also keep to PermittedLength.
 func (k *Key) Permits(serial uint64, v *pb.Version) bool {
+	if isPart(v.GetPermit()) {
+		return hmac.Equal(v.Permit, k.PermitPart(serial, v, PermittedLength(v)))
+	}
 	return hmac.Equal(v.GetPermit(), k.Permit(serial, v)) || k.Owns(serial, v.GetSession(), v.GetPermit())
 }
 

@@ -26,23 +26,10 @@ type neighbours struct {
 
 func TestOthersAtADestination(t *testing.T) {
 	t.Parallel()
-	testOthers(t, nil)
-}
-
-func TestOthersAtADestinationInAContainer(t *testing.T) {
-	t.Parallel()
-	testOthers(t, func(node local.Node, cmd *exec.Cmd) {
-		if node.Kind == local.Mount {
-			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
-		}
-	})
-}
-
-func testOthers(t *testing.T, prepare func(local.Node, *exec.Cmd)) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root can run a mirror")
 	}
-	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 2, Stores: 3, Mounts: 2, Prepare: prepare})
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 2, Stores: 3, Mounts: 2})
 	for name, test := range map[string]func(*testing.T, neighbours){
 		"are refused during a transfer, and after a crash":    testRefusedUntilTheCopy,
 		"keep what they had accepted before the transfer":     testEarlierWriter,
@@ -189,7 +176,7 @@ func testLateClose(t *testing.T, s neighbours) {
 	defer receiver.Close()
 	marker, err := receiver.Snapshot("marker", client.SnapshotOptions{Reserves: true})
 	check(t, err)
-	file, err := os.Create(receiver.Entrance() + "/late")
+	file, err := os.Create(s.second + "/late")
 	check(t, err)
 	_, err = file.WriteString("whole")
 	check(t, err, file.Sync())
@@ -341,7 +328,7 @@ func testTransferGivenUp(t *testing.T, s neighbours) {
 	receiver, err := control.OpenReceiver(s.second)
 	check(t, err)
 	_, err = receiver.Snapshot(".receiving-b", client.SnapshotOptions{Origin: 6, Reserves: true})
-	removal := os.Remove(receiver.Entrance() + "/shot/still")
+	removal := os.Remove(s.second + "/shot/still")
 	receiver.Close()
 	check(t, err, removal)
 	shell(t, s.first, `rmdir .snap/b`)
@@ -382,7 +369,7 @@ func interrupt(t *testing.T, dir, marker string) {
 	check(t, err)
 	defer receiver.Close()
 	_, err = receiver.Snapshot(marker, client.SnapshotOptions{Origin: 6, Reserves: true})
-	check(t, err, os.Symlink("way", receiver.Entrance()+"/half"))
+	check(t, err, os.Symlink("way", dir+"/half"))
 }
 
 func wantFree(t *testing.T, dir string, want bool) {

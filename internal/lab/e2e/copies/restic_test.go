@@ -58,4 +58,5 @@ func TestBackingUpWithResticByTheRunbook(t *testing.T) {
 		shell(t, r.disk, prelude+"restic restore latest --tag "+day+" --target "+day)
 		labtest.WantEqualTrees(t, r.first+"/.snap/"+day+"/shot", r.disk+"/"+day+"/shot")
 	}
+	shell(t, r.disk, prelude+`restic forget --keep-last 1; [[ $(restic snapshots --json | jq -r '.[].tags[0]' | xargs) == wednesday\ _friday_* ]]`)
 }

@@ -1,6 +1,7 @@
 package mounts
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"flag"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -255,4 +257,26 @@ func testCallsOfAStranger(t *testing.T, d dirs) {
 	awaitLeases(t, d.b, 2*4-1, func() {
 		check(t, users[1].as(func() error { return unix.Fstatat(unix.AT_FDCWD, d.b+path, new(unix.Stat_t), 0) }))
 	})
+}
+
+// None of these calls looks a name up, or asks for attributes.
+func TestAnACLIsReadAnewAtAMountPointAndByADescriptor(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	a, b := cluster.MountPath(0), cluster.MountPath(1)
+	write(t, a+"/frame", "")
+	frame := reopen(open(t, b+"/frame", os.O_RDONLY))
+	for _, c := range []struct{ changed, read, name string }{{a, b, acl.AccessName}, {a, b, acl.DefaultName}, {a + "/frame", frame, acl.AccessName}} {
+		value := make([]byte, page)
+		_, err := unix.Getxattr(c.read, c.name, value)
+		wantErrno(t, err, syscall.ENODATA)
+		for user := range uint32(3) {
+			want := sharedWith(newOwner + user)
+			check(t, unix.Setxattr(c.changed, c.name, want, 0))
+			if size, err := unix.Getxattr(c.read, c.name, value); err != nil || !bytes.Equal(value[:size], want) {
+				t.Errorf("change %d of %s in %s is not seen: %v", user, c.name, c.read, err)
+			}
+		}
+	}
 }

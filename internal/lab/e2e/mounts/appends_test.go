@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -63,7 +62,7 @@ func testStalledAppend(t *testing.T, d dirs, flags int) {
 	}
 }
 
-func testUnseenAppendAfterZeros(t *testing.T, d dirs) {
+func testUntracedAppendAfterZeros(t *testing.T, d dirs) {
 	file, zeros := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY), string(make([]byte, 100))
 	write(t, d.b+"/log", zeros+"!")
 	wantErrno(t, appendByFlag(file, []byte("ours")), syscall.EINTR)
@@ -72,7 +71,16 @@ func testUnseenAppendAfterZeros(t *testing.T, d dirs) {
 }
 
 // Package os would repeat a write after EINTR, as C's stdio does not.
-func testUnseenWritesOfAdjoiningRanges(t *testing.T, d dirs) {
+func testWritesOfAdjoiningRanges(t *testing.T, d dirs) {
+	fillAdjoiningRanges(t, d, false)
+}
+
+// The first write of each range begins where the kernel takes the file to end, and so may be an append.
+func testUntracedWritesOfAdjoiningRanges(t *testing.T, d dirs) {
+	fillAdjoiningRanges(t, d, true)
+}
+
+func fillAdjoiningRanges(t *testing.T, d dirs, refusesFirst bool) {
 	for _, size := range []int64{100, 700_000, 3 << 20} {
 		name := fmt.Sprint("/ranges of ", size)
 		ours, theirs := open(t, d.a+name, os.O_CREATE|os.O_WRONLY), open(t, d.b+name, os.O_WRONLY|os.O_SYNC)
@@ -83,6 +91,10 @@ func testUnseenWritesOfAdjoiningRanges(t *testing.T, d dirs) {
 				want += string(make([]byte, size))
 			}
 			writeAt(t, theirs, at+size, want[at+size:][:size])
+			if refusesFirst {
+				_, err := unix.Pwrite(int(ours.Fd()), []byte(want[at:][:size/2]), at)
+				wantErrno(t, err, syscall.EINTR)
+			}
 			for _, from := range []int64{at, at + size/2} {
 				if n, err := unix.Pwrite(int(ours.Fd()), []byte(want[from:][:size/2]), from); n != int(size/2) {
 					t.Fatalf("at %d of%s: %d bytes, %v", from, name, n, err)
@@ -136,75 +148,48 @@ func openBesideAWaitingAppend(t *testing.T) (reader *os.File) {
 	together(t, func() error {
 		_, err := file.WriteString("last")
 		return err
-	}, func() error {
+	}, func() (err error) {
 		time.Sleep(time.Second) // If the append does not wait by then, the test only shows less.
-		reader = open(t, d.a+"/log", os.O_RDONLY)
-		wantAt(t, reader, 0, "line line line ")
-		return cluster.Resume(secondMount)
+		reader, err = os.Open(d.a + "/log")
+		return err
+	}, func() error {
+		time.Sleep(4 * time.Second) // The reader would have another inode by now.
+		began := time.Now()
+		err := errors.Join(os.WriteFile(d.a+"/other", nil, 0o644), os.Mkdir(d.a+"/.snap/during", 0o755))
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("a save and a snapshot took %v", took)
+		}
+		return errors.Join(err, cluster.Resume(secondMount))
 	})
-	check(t, other.Close()) // It fails if the reader has waited for a fence.
+	t.Cleanup(func() { reader.Close() })
+	check(t, other.Close()) // It fails if anybody has waited for a fence.
 	return reader
 }
 
-func TestAReaderWaitsForNoSynchronousAppend(t *testing.T) {
+func TestAReaderThatWaitsForASynchronousAppendSharesItsPages(t *testing.T) {
 	reader := openBesideAWaitingAppend(t)
-	mapShared(t, open(t, reader.Name(), os.O_RDWR), page)[0] = 'L'
+	memory, shown := mapShared(t, open(t, reader.Name(), os.O_RDWR), page), mapToRead(t, reader, page)
+	wantLoad(t, memory, 0, 'l')
+	wantLoad(t, shown, 0, 'l')
+	memory[0] = 'L'
+	wantLoad(t, shown, 0, 'L')
 	wantAt(t, reader, 0, "Line line line last")
 }
 
-func TestThatReadersMappingSeesAStoreAtOnce(t *testing.T) {
-	known.RacyBug(t, "second-inode-of-a-reader", func(t *testing.T) {
-		reader := openBesideAWaitingAppend(t)
-		memory, shown := mapShared(t, open(t, reader.Name(), os.O_RDWR), page), mapToRead(t, reader, page)
-		wantLoad(t, memory, 0, 'l')
-		wantLoad(t, shown, 0, 'l')
-		memory[0] = 'L'
-		wantLoad(t, shown, 0, 'L')
-	})
-}
-
-func TestAnUnseenAppendFollowsAnotherMountsGap(t *testing.T) {
+func TestAContainersAppendFollowsAnotherMountsGap(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	plain := func(file *os.File, data []byte) error { _, err := file.WriteAt(data, 3); return err }
-	playInContainers(t, appendAfterAGap, writeAfterTruncation("no append", 0, 9, plain, "oldnew\x00\x00\x00"))
+	playInAContainer(t, appendAfterAGap, writeAfterTruncation("no append", 0, 9, plain, "oldnew\x00\x00\x00"))
 }
 
 var appendAfterAGap = writeAfterTruncation("append", 0, 9, appendByFlag, "old\x00\x00\x00\x00\x00\x00new")
 
-func TestAMappingShowsNoStalledAppendAtAFormerEnd(t *testing.T) {
-	known.RacyBug(t, "stalled-append-shows-at-a-former-end", func(t *testing.T) {
-		playAll(t, scenario{"append", func(t *testing.T, d dirs) {
-			file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
-			source, play := stallingWrite(t)
-			var shown []byte
-			mapped := make(chan struct{})
-			beside(t, func() error {
-				play(func() error {
-					_, err := file.Write(source[len(source)/2:][:page])
-					return err
-				}, func() error {
-					defer close(mapped)
-					write(t, d.b+"/log", strings.Repeat("b", page))
-					shown = mapToRead(t, open(t, d.a+"/log", os.O_RDONLY), page)
-					return nil
-				})
-				return nil
-			}, func() error {
-				if <-mapped; shown[0] != 'b' {
-					return errors.New("the mapping shows the append in place of the other mount's bytes")
-				}
-				return nil
-			})
-		}})
-	})
-}
-
-func TestAnUnseenAppendFollowsAnotherMountsTruncation(t *testing.T) {
+func TestAContainersAppendFollowsAnotherMountsTruncation(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	plain := func(file *os.File, data []byte) error { _, err := file.WriteAt(data, 3); return err }
-	playInContainers(t, writeAfterTruncation("append", 0, 0, appendByFlag, "new"),
+	playInAContainer(t, writeAfterTruncation("append", 0, 0, appendByFlag, "new"),
 		writeAfterTruncation("synchronous", os.O_SYNC, 1, appendByFlag, "onew"),
 		writeAfterTruncation("no append", 0, 0, plain, "\x00\x00\x00new"))
 }
@@ -223,17 +208,159 @@ func writeAfterTruncation(name string, flags int, size int64, put func(*os.File,
 	}}
 }
 
-func TestAnUnseenPlainWriteGoesOnAfterAnotherMountsTruncation(t *testing.T) {
+// The mount cannot tell these plain writes from the appends, so it refuses each once.
+func TestAnUntracedAppendFollowsAnotherMountsGapOrTruncation(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	cluster, proc := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}), t.TempDir()
-	check(t, unix.Mount("/proc", proc, "", unix.MS_BIND, ""))
-	blind, log := mountInPidNamespace(t, cluster, "--host-proc", proc), cluster.MountPath(0)+"/log"
-	check(t, unix.Unmount(proc, unix.MNT_DETACH))
-	file := open(t, blind+"/log", os.O_CREATE|os.O_WRONLY)
+	plain := func(file *os.File, data []byte) error { _, err := unix.Pwrite(int(file.Fd()), data, 3); return err }
+	playUntraced(t, writeAfterTruncation("gap", 0, 9, refusedOnce(appendByFlag), "old\x00\x00\x00\x00\x00\x00new"),
+		writeAfterTruncation("truncation", 0, 0, refusedOnce(appendByFlag), "new"),
+		writeAfterTruncation("plain write into a gap", 0, 9, refusedOnce(plain), "oldnew\x00\x00\x00"),
+		writeAfterTruncation("plain write after a truncation", 0, 0, refusedOnce(plain), "\x00\x00\x00new"),
+		writeAfterTruncation("synchronous", os.O_SYNC, 1, appendByFlag, "onew"),
+		writeAfterTruncation("synchronous and plain", os.O_SYNC, 1, plain, "o\x00\x00new"),
+		scenario{"no other write is refused", testUntracedWritesThatAreNoAppends})
+}
+
+// refusedOnce wants EINTR from a write, and repeats it.
+func refusedOnce(put func(*os.File, []byte) error) func(*os.File, []byte) error {
+	return func(file *os.File, data []byte) error {
+		if err := put(file, data); !errors.Is(err, syscall.EINTR) {
+			return fmt.Errorf("the first try gave %s", fmt.Sprint(err))
+		} else if err := put(file, data); err != nil {
+			return fmt.Errorf("the second try gave %s", err.Error())
+		}
+		return nil
+	}
+}
+
+func testUntracedWritesThatAreNoAppends(t *testing.T, d dirs) {
+	write(t, d.b+"/frame", random(100))
+	file := open(t, d.a+"/frame", os.O_WRONLY|os.O_TRUNC)
+	put := func(offsets ...int64) {
+		t.Helper()
+		for _, offset := range offsets {
+			_, err := unix.Pwrite(int(file.Fd()), []byte("x"), offset)
+			check(t, errors.Join(err, file.Sync()))
+		}
+	}
+	put(50, 100, 0, 51)
+	check(t, file.Truncate(10))
+	put(101, 10)
+	check(t, file.Truncate(200))
+	put(102, 300)
+	check(t, os.Truncate(d.b+"/frame", 0))
+	put(20, 300, 302)
+	check(t, os.Truncate(d.b+"/frame", 400))
+	put(302, 350)
+	_, err := file.Stat()
+	check(t, errors.Join(err, os.Truncate(d.b+"/frame", 500), syscall.Stat(d.a+"/frame", new(syscall.Stat_t))))
+	put(400)
+}
+
+// The append has taken its offset when the size falls.
+func TestAnUntracedAppendFollowsATruncationThatItsMountLearnsMeanwhile(t *testing.T) {
+	needRoot(t)
+	beside := func(name string, lower func(t *testing.T, d dirs) error) scenario {
+		return scenario{name, func(t *testing.T, d dirs) {
+			write(t, d.a+"/log", "old")
+			file := open(t, d.a+"/log", os.O_WRONLY)
+			source, play := stallingWrite(t)
+			record := source[len(source)/2:][:5]
+			play(func() error { return refusedOnce(appendByFlag)(file, record) }, func() error { return lower(t, d) })
+			check(t, file.Close())
+			wantFile(t, d.b+"/log", string(record))
+		}}
+	}
+	playUntraced(t, beside("by a stat", func(_ *testing.T, d dirs) error {
+		return errors.Join(os.Truncate(d.b+"/log", 0), syscall.Stat(d.a+"/log", new(syscall.Stat_t)))
+	}), beside("by an open", func(t *testing.T, d dirs) error {
+		opened := make(chan error, 1) // The open empties the file, and then waits for the inode's lock.
+		go func() { opened <- os.WriteFile(d.a+"/log", nil, 0o644) }()
+		t.Cleanup(func() { check(t, <-opened) })
+		labtest.Eventually(t, time.Minute, func() error {
+			if info, err := os.Stat(d.a + "/log"); err != nil || info.Size() == 0 {
+				return err
+			}
+			return errors.New("the file is not empty")
+		})
+		return nil
+	}))
+}
+
+func TestAnUntracedWriteIsNotRefusedForEverOnAMountThatCannotReachItself(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := startUntraced(t)
+	top, log := open(t, cluster.MountPath(1), unix.O_PATH), cluster.MountPath(0)+"/log"
+	detachSecondMount(t, cluster)
+	file := open(t, from(top, "/log"), os.O_CREATE|os.O_WRONLY)
 	writeAt(t, file, 0, "old")
 	check(t, errors.Join(file.Sync(), os.Truncate(log, 0)))
-	_, err := unix.Pwrite(int(file.Fd()), []byte("new"), 3)
-	check(t, errors.Join(err, file.Close()))
+	_, err := file.WriteAt([]byte("new"), 3)
+	wantErrno(t, err, syscall.ESTALE)
+	check(t, syscall.Stat(from(top, "/log"), new(syscall.Stat_t)))
+	writeAt(t, file, 3, "new")
+	check(t, file.Close())
 	wantFile(t, log, "\x00\x00\x00new")
+}
+
+// The append stalls before it has copied its bytes. If it goes through the kernel's pages, the open waits for it.
+func TestAMappingShowsNoStalledAppendAtAFormerEnd(t *testing.T) {
+	needProcfs(t)
+	playAll(t, scenario{"O_APPEND", func(t *testing.T, d dirs) { testMappingBesideAStalledAppend(t, d, os.O_APPEND, 0, 0) }},
+		scenario{"fcntl", func(t *testing.T, d dirs) { testMappingBesideAStalledAppend(t, d, 0, os.O_APPEND, 0) }},
+		scenario{"RWF_APPEND", func(t *testing.T, d dirs) { testMappingBesideAStalledAppend(t, d, 0, 0, unix.RWF_APPEND) }})
+}
+
+func testMappingBesideAStalledAppend(t *testing.T, d dirs, flags, laterFlags, callFlags int) {
+	file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_SYNC|flags)
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|laterFlags)
+	check(t, err)
+	source, play := stallingWrite(t)
+	var shown []byte
+	mapped := make(chan struct{})
+	beside(t, func() error {
+		play(func() error {
+			return appendAgainAfterEINTR(file, source[len(source)/2:][:page], callFlags)
+		}, func() error {
+			write(t, d.b+"/log", strings.Repeat("b", page))
+			go func() {
+				defer close(mapped)
+				shown = mapToRead(t, open(t, d.a+"/log", os.O_RDONLY), page)
+			}()
+			select {
+			case <-mapped:
+				if flags&os.O_APPEND != 0 { // It is direct.
+					return nil
+				}
+				return errors.New("the size has risen over an append that is yet to be copied")
+			case <-time.After(3 * time.Second):
+				return nil
+			}
+		})
+		<-mapped
+		return nil
+	}, func() error {
+		if <-mapped; shown[0] != 'b' {
+			return errors.New("the mapping shows the append in place of the other mount's bytes")
+		}
+		return nil
+	})
+	wantLoad(t, shown, 0, 'b')
+}
+
+// The seek has the inode's lock while the size rises, and the appends that queue for it must not be waited for.
+func TestASeekBesideSynchronousAppendsFollowsAnotherMountsAppend(t *testing.T) {
+	playAll(t, scenario{"seek", func(t *testing.T, d dirs) {
+		file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+		seeker, other := open(t, d.a+"/log", os.O_WRONLY|os.O_SYNC), open(t, d.b+"/log", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+		line := func(log *os.File) func() error {
+			return func() error { _, err := log.WriteString("line"); return err }
+		}
+		within(t, time.Minute, "the seeks", func() error {
+			beside(t, repeat(2*time.Second, func(int) error { _, err := seeker.Seek(0, io.SeekEnd); return err }), line(file), line(other))
+			return nil
+		})
+	}})
 }

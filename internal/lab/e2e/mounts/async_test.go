@@ -3,10 +3,8 @@ package mounts
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 	"unsafe"
@@ -14,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -22,14 +19,14 @@ func TestAnAsynchronousReadSeesAFileGrow(t *testing.T) {
 	playAll(t, scenario{"io_submit", testAsynchronousRead})
 }
 
-func TestAnAsynchronousReadSeesAFileGrowInAContainer(t *testing.T) {
-	cluster := startInContainers(t)
+func TestAnUntracedAsynchronousReadSeesAFileGrow(t *testing.T) {
+	cluster := startUntraced(t)
 	testAsynchronousRead(t, dirs{cluster.MountPath(0), cluster.MountPath(1)})
 }
 
 // The files take three calls to their shard. Four in each round would take over a minute.
-func TestAnAsynchronousReadSeesManyFilesGrowInAContainer(t *testing.T) {
-	cluster := startInContainers(t)
+func TestAnUntracedAsynchronousReadSeesManyFilesGrow(t *testing.T) {
+	cluster := startUntraced(t)
 	context := setUpAIO(t)
 	var files []*os.File
 	var saves []func() error
@@ -47,17 +44,6 @@ func TestAnAsynchronousReadSeesManyFilesGrowInAContainer(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-// startInContainers gives each mount a pid namespace, if root runs it.
-func startInContainers(t *testing.T) *local.Cluster {
-	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: hideCallers})
-}
-
-func hideCallers(node local.Node, cmd *exec.Cmd) {
-	if node.Kind == local.Mount && os.Geteuid() == 0 {
-		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
-	}
 }
 
 func testAsynchronousRead(t *testing.T, d dirs) {
@@ -83,13 +69,21 @@ func setUpAIO(t *testing.T) (context uintptr) {
 	return context
 }
 
-// readAsynchronously uses the structures of linux/aio_abi.h, as a little-endian machine has them.
 func readAsynchronously(t *testing.T, context uintptr, file *os.File, offset uint64) string {
-	buffer, request, pinner := make([]byte, 100), new([8]uint64), runtime.Pinner{}
-	pinner.Pin(&buffer[0])
+	buffer := make([]byte, 100)
+	return string(buffer[:submit(t, context, aioRead, file, buffer, offset)])
+}
+
+// These are from linux/aio_abi.h.
+const aioRead, aioFsync = 0, 2
+
+// submit returns the result of one operation. It uses the structures of linux/aio_abi.h, as a little-endian machine has them.
+func submit(t *testing.T, context uintptr, operation uint64, file *os.File, buffer []byte, offset uint64) int64 {
+	request, pinner := new([8]uint64), runtime.Pinner{}
+	pinner.Pin(unsafe.SliceData(buffer))
 	pinner.Pin(request)
 	defer pinner.Unpin()
-	*request = [8]uint64{2: uint64(file.Fd()) << 32, uint64(uintptr(unsafe.Pointer(&buffer[0]))), uint64(len(buffer)), offset}
+	*request = [8]uint64{2: uint64(file.Fd())<<32 | operation, uint64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))), uint64(len(buffer)), offset}
 	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&request)))
 	var event [4]int64
 	for waiting := errno == 0; waiting; waiting = errno == unix.EINTR {
@@ -98,5 +92,5 @@ func readAsynchronously(t *testing.T, context uintptr, file *os.File, offset uin
 	if errno != 0 || event[2] < 0 {
 		t.Fatal(errno, event)
 	}
-	return string(buffer[:event[2]])
+	return event[2]
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/realmfs/realmfs/internal/local"
 )
 
-func TestOnlyOneContainerWinsARename(t *testing.T) {
+func TestOnlyOneUntracedCallerWinsARename(t *testing.T) {
 	t.Parallel()
-	playInContainers(t, scenario{"claims", func(t *testing.T, d dirs) {
+	playUntraced(t, scenario{"claims", func(t *testing.T, d dirs) {
 		open(t, d.a+"/log.0", os.O_CREATE|os.O_RDWR)
 		for i := range 300 {
 			// The open of a rotated log is sent back, and the mount cannot tell whose second walk is to come.

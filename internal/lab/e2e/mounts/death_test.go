@@ -44,14 +44,13 @@ func TestACallThatFailsAsItsMountDiesHappensWhollyOrNotAtAll(t *testing.T) {
 	}
 }
 
-// Such a mount cannot see that its caller has been killed, and answers when it can.
-func TestAKilledCallerOfAContainersMountEndsOnceTheServersAreBack(t *testing.T) {
+func TestAKilledUntracedCallerEndsOnceTheServersAreBack(t *testing.T) {
 	t.Parallel()
 	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can make a pid namespace")
+		labtest.Skip(t, "only root can take a capability away")
 	}
 	cluster, meta := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1}), local.Node{Kind: local.Meta}
-	w := startWriter(t, mountInPidNamespace(t, cluster)+"/frame")
+	w := startWriter(t, mountUntraced(t, cluster)+"/frame")
 	w.do("pixels", fine)
 	check(t, cluster.Pause(meta))
 	fmt.Fprintln(w.orders, "sync")

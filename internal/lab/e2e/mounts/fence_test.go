@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -219,18 +218,12 @@ func TestTheLossOfAStoreIsReportedToEachProcessThatMayHaveMadeIt(t *testing.T) {
 	t.Run("one error is enough for all mappings of a process", func(t *testing.T) { testOneError(t, cluster) })
 }
 
-func TestTheLossOfAStoreIsReportedToEachUnseenProcessToo(t *testing.T) {
+func TestTheLossOfAStoreIsReportedToEachUntracedProcessToo(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	testAnothersError(t, labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: hideCallers}))
-}
-
-func TestOneErrorIsEnoughForAllMappingsOfAnUnseenProcess(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	known.RacyBug(t, "unseen-mapper-must-hear-on-each-descriptor", func(t *testing.T) {
-		testOneError(t, labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: hideCallers}))
-	})
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: untrace})
+	testAnothersError(t, cluster)
+	testOneError(t, cluster)
 }
 
 func mapHalves(writers ...writer) {
@@ -379,4 +372,16 @@ func TestRollbackUnderAWriter(t *testing.T) {
 	inside.do("close", syscall.ESTALE.Error())
 	wantFile(t, b+"/other/frame", "bystander")
 	wantFile(t, b+"/shot/frame", "good")
+}
+
+func TestAnErrorToAChildsExitReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	w := loseWrite(t, cluster, dir+"/frame")
+	w.do("child", fine)
+	wantErrno(t, os.WriteFile(dir+"/done", nil, 0o644), syscall.EIO)
+	w.do("close", eio)
+	wantChanges(t, dir)
 }

@@ -12,26 +12,12 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
-	"github.com/realmfs/realmfs/internal/mount"
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
-
-// inContainer gives each mount a pid namespace of its own. It keeps the host's /proc.
-func inContainer(node local.Node, cmd *exec.Cmd) {
-	if node.Kind == local.Mount {
-		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
-	}
-}
 
 func needRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root is sure to get namespaces")
-	}
-}
-
-func needHostProc(t *testing.T) {
-	if mount.CheckHostProc("/proc") != nil {
-		labtest.Skip(t, "the tests themselves run in a container")
 	}
 }
 
@@ -49,7 +35,7 @@ func TestAFenceFailsOnlyTheTasksThatLoseSomething(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
 	labtest.NeedTool(t, "python3")
-	for name, prepare := range map[string]func(local.Node, *exec.Cmd){"on the host": nil, "in a container": inContainer} {
+	for name, prepare := range map[string]func(local.Node, *exec.Cmd){"traced": nil, "untraced": untrace} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: prepare})
@@ -163,20 +149,6 @@ func testOutsiderLosesBesideTask(t *testing.T, cluster *local.Cluster, out strin
 	task.do("touch done || printf refused", "refused")
 	task.finish(125, "lost writes")
 	wantReset(t, cluster, "/outsider/frame"+closedUnheard)
-}
-
-func TestAMountInAContainerTellsACloseFromAnExit(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
-	needHostProc(t)
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: inContainer})
-	dir := cluster.MountPath(0)
-	w := loseWrite(t, cluster, dir+"/frame")
-	w.do("child", fine)
-	wantErrno(t, os.WriteFile(dir+"/done", nil, 0o644), syscall.EIO)
-	w.do("close", eio)
-	wantChanges(t, dir)
-	testUnheardLosses(t, cluster)
 }
 
 func TestRootResetsItsOwnMountAndAnAdministratorAll(t *testing.T) {

@@ -65,11 +65,10 @@ func testKilledMapper(t *testing.T, cluster *local.Cluster, paused local.Kind, s
 	}
 }
 
-func TestAnUnseenStatWaitsForNoRoom(t *testing.T) {
+func TestAnUntracedStatWaitsForNoRoom(t *testing.T) {
 	needRoot(t)
-	needHostProc(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, StoreCapacity: 16 << 20})
-	path := mountInPidNamespace(t, cluster) + "/cache"
+	path := mountUntraced(t, cluster) + "/cache"
 	mapper := startLargeMapper(t, path, 20<<20)
 	defer func() {
 		fenceAll(t, cluster) // Nothing else ends its write-backs.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -77,15 +76,7 @@ func TestMappedPagesHaveTheirLeaseAfterARemount(t *testing.T) {
 	wantFile(t, theirs, "AA3")
 }
 
-// It runs alone, since a fault that waits stops this process's collector.
-func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
-	memory, theirs := storeToAPageThatWasOnlyRead(t)
-	wantErrno(t, unix.Msync(memory, unix.MS_SYNC), syscall.EIO)
-	wantFile(t, theirs, "BB2")
-}
-
-// storeToAPageThatWasOnlyRead makes a mapping writable after a load, beside a paused mount that has changed the page.
-func storeToAPageThatWasOnlyRead(t *testing.T) (_ []byte, onOtherMount string) {
+func TestAPauseCostsNoWriteToAMappingThatIsMadeWritableMeanwhile(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	mine, theirs := cluster.MountPath(0)+"/record", cluster.MountPath(1)+"/record"
 	write(t, mine, "AA1")
@@ -99,35 +90,28 @@ func storeToAPageThatWasOnlyRead(t *testing.T) (_ []byte, onOtherMount string) {
 	for _, store := range cluster.Nodes(local.Store) {
 		check(t, cluster.Resume(store))
 	}
-	began := time.Now()
-	wantLoad(t, memory, 0, 'A')
-	if took := time.Since(began); took > 20*time.Second {
-		t.Errorf("the load took %v", took)
-	}
-	check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
-	copy(memory, "AA3")
-	check(t, errors.Join(cluster.Resume(secondMount), other.Close()))
-	return memory, theirs
+	stored := beginLateStore(t, memory, 'A') // A merge would miss this, since the committed page has that value.
+	time.Sleep(5 * time.Second)              // A read would have its bytes by now.
+	check(t, errors.Join(cluster.Resume(secondMount), other.Close(), <-stored, unix.Msync(memory, unix.MS_SYNC)))
+	wantFile(t, theirs, "AB2")
 }
 
 // A mapped write that waits for the lease in its fault, and not in its write-back, holds up no other change.
-func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
+func TestEveryMappedWriteWaitsForAnUnreachableWriter(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	store := func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }
-	lock := func(t *testing.T, file *os.File, memory []byte) {
-		check(t, unix.Mprotect(memory, unix.PROT_READ))
-		wantLoad(t, memory, 0, '.')
-		check(t, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE))
+	lock := func(t *testing.T, file *os.File, _ []byte) {
 		check(t, byFlock(unix.LOCK_EX)(open(t, file.Name()+".lock", os.O_CREATE|os.O_RDWR)))
 	}
 	for name, c := range map[string]struct {
 		early, late func(*testing.T, *os.File, []byte)
 		begin       func(*testing.T, []byte, byte) <-chan error
 	}{
-		"by an earlier mapped write": {early: store, begin: beginStore},
-		"by that alone":              {early: store, begin: beginLateStore},
-		"by a lock":                  {late: lock, begin: beginStore},
-		"by a lock alone":            {late: lock, begin: beginLateStore},
+		"after a mapped write":           {early: store, begin: beginStore},
+		"after a mapped write, mprotect": {early: store, begin: beginLateStore},
+		"under a lock":                   {late: lock, begin: beginStore},
+		"under a lock, mprotect":         {late: lock, begin: beginLateStore},
+		"the first, mprotect":            {begin: beginLateStore},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mine, theirs := cluster.MountPath(0)+"/"+name, cluster.MountPath(1)+"/"+name
@@ -150,7 +134,7 @@ func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 				t.Fatal("a mapped write has been accepted without the lease")
 			case <-time.After(4 * time.Second): // A reader would have its page by now.
 			}
-			within(t, 15*time.Second, "a change", func() error { return os.Mkdir(mine+".done", 0o755) })
+			within(t, 5*time.Second, "a change", func() error { return os.Mkdir(mine+".done", 0o755) })
 			check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
 			wantFile(t, theirs, "cb")
 		})
@@ -179,13 +163,6 @@ func TestAPageFaultThatWaitsHoldsUpNoReaderAndNoOtherSave(t *testing.T) {
 	})
 	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
 	wantFile(t, cluster.MountPath(1)+"/g", "cb")
-}
-
-// storeWithoutLease sets the first byte of a read-only mapping, which gets its page beside a silent holder.
-func storeWithoutLease(t *testing.T, memory []byte, value byte) {
-	_, err := load(memory, 0)
-	check(t, errors.Join(err, unix.Mprotect(memory, unix.PROT_READ|unix.PROT_WRITE)))
-	memory[0] = value
 }
 
 // beginStore has the kernel set a mapping's first byte. A fault in this process's own code would hold up its collector.
@@ -237,8 +214,8 @@ func TestMountsCopyFromTheirMappingsIntoEachOthersFiles(t *testing.T) {
 	labtest.NeedTool(t, "python3")
 	playAll(t, scenario{"direct", func(t *testing.T, d dirs) { testCrossedCopies(t, d, 0) }},
 		scenario{"synchronous", func(t *testing.T, d dirs) { testCrossedCopies(t, d, os.O_SYNC) }})
-	t.Run("unseen", func(t *testing.T) {
-		cluster := startInContainers(t)
+	t.Run("untraced", func(t *testing.T) {
+		cluster := startUntraced(t)
 		testCrossedCopies(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, 0)
 	})
 }
@@ -340,11 +317,19 @@ func TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange(t *testing.T) 
 	writeAt(t, open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY), 1, ".")
 	check(t, cluster.Pause(secondMount))
 	defer cluster.Resume(secondMount)
+	stored, ended := beginStore(t, memory, 'x'), make(chan struct{})
+	go func() {
+		<-stored
+		close(ended)
+	}()
 	select {
-	case <-beginStore(t, memory, 'x'):
+	case <-ended:
 	case <-time.After(10 * time.Second):
 	}
 	within(t, 5*time.Second, "a change", func() error { return os.Mkdir(top+"/done", 0o755) })
+	// A store that outlasted its mapping would land in whatever gets that address next.
+	check(t, cluster.Resume(secondMount))
+	<-ended
 }
 
 func TestANewReaderOfAMappedFileWaitsForNoUnreachableWriter(t *testing.T) {
@@ -360,7 +345,7 @@ func TestANewReaderOfAMappedFileWaitsForNoUnreachableWriter(t *testing.T) {
 }
 
 func needDirectReads(t *testing.T) {
-	if isLinuxBefore(t, 6, 6) {
+	if readsThroughPages(t) {
 		t.Skip("this kernel reads through its cache, as TestCachedReadsOfShrinkingFiles does")
 	}
 }
@@ -377,6 +362,10 @@ func TestCrossedPlainWritesCostNoBystanderItsMappedWrite(t *testing.T) {
 			}
 			testCrossedPlainWrites(t, d, 2500*time.Millisecond)
 		}})
+}
+
+func TestUnseenWritesThatStallCostNoBystanderItsMappedWrite(t *testing.T) {
+	playUntraced(t, scenario{"stalled", func(t *testing.T, d dirs) { testCrossedPlainWrites(t, d, 2500*time.Millisecond) }})
 }
 
 func testCrossedPlainWrites(t *testing.T, d dirs, stall time.Duration) {
@@ -445,4 +434,85 @@ func beginLateStore(t *testing.T, memory []byte, value byte) <-chan error {
 		stored <- errors.Join(err, <-beginStore(t, memory, value))
 	}()
 	return stored
+}
+
+// Each mount copies its mapping into the other's file. The first copy stalls once for the second to begin, and once for a store.
+func TestCrossedCopiesCostNoOtherThreadItsMappedWrite(t *testing.T) {
+	const half = 1 << 20
+	copies := scenario{"copies", func(t *testing.T, d dirs) {
+		write(t, d.a+"/f", strings.Repeat("f", 2*half))
+		write(t, d.b+"/g", strings.Repeat("g", 2*half))
+		f, g := mapShared(t, open(t, d.a+"/f", os.O_RDWR), 2*half), mapShared(t, open(t, d.b+"/g", os.O_RDWR), 2*half)
+		toF, toG := open(t, d.b+"/f", os.O_WRONLY), open(t, d.a+"/g", os.O_WRONLY)
+		wantLoad(t, f, 0, 'f')
+		wantLoad(t, g, 0, 'g')
+		copied := make(chan error, 2)
+		beginCopy := func(file *os.File, buffers ...[]byte) {
+			go func() {
+				n, err := unix.Pwritev(int(file.Fd()), buffers, 0)
+				if n < 2*half {
+					err = errors.Join(err, io.ErrShortWrite)
+				}
+				copied <- errors.Join(err, file.Sync())
+			}()
+		}
+		first, awaitFirst, resumeFirst := stallingPage(t)
+		second, awaitSecond, resumeSecond := stallingPage(t)
+		theirs, _, resumeTheirs := stallingPage(t)
+		beginCopy(toG, make([]byte, half), first, f[half:][:page], second, f[half+page:])
+		awaitFirst()
+		beginCopy(toF, make([]byte, half), theirs, g[half:])
+		time.Sleep(time.Second) // If the second copy has not got as far as it can by then, the test only shows less.
+		resumeFirst()
+		resumeTheirs()
+		awaitSecond()
+		err := <-beginStore(t, f[half:], 'S')
+		resumeSecond()
+		check(t, errors.Join(err, <-copied, <-copied, unix.Msync(f, unix.MS_SYNC), unix.Msync(g, unix.MS_SYNC)))
+	}}
+	playAll(t, copies)
+	t.Run("untraced", func(t *testing.T) { playUntraced(t, copies) })
+}
+
+// stallingPage returns memory at which a call stalls.
+func stallingPage(t *testing.T) (memory []byte, awaitStall, resume func()) {
+	memory, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	check(t, err)
+	awaitStall, resume = stallAt(t, memory)
+	return memory, awaitStall, resume
+}
+
+// Neither mapping has a page when the copies begin, so they do not take its lease first.
+func TestARingOfCopiesThatHasFormedEndsWithATrueCount(t *testing.T) {
+	needProcfs(t)
+	const half = 1 << 20
+	playAll(t, scenario{"ring", func(t *testing.T, d dirs) {
+		old, head := strings.Repeat(".", 3*half), strings.Repeat("x", half)
+		write(t, d.a+"/f", old)
+		write(t, d.b+"/g", old)
+		var counts [2]int
+		var resumes []func()
+		copied := make(chan error, 2)
+		for i, files := range [][2]string{{d.a + "/f", d.a + "/g"}, {d.b + "/g", d.b + "/f"}} {
+			source, target := mapShared(t, open(t, files[0], os.O_RDWR), 3*half), open(t, files[1], os.O_WRONLY)
+			stall, awaitStall, resume := stallingPage(t)
+			go func() {
+				var err error
+				counts[i], err = unix.Pwritev(int(target.Fd()), [][]byte{[]byte(head), stall, source[2*half:]}, 0)
+				copied <- errors.Join(err, target.Sync())
+			}()
+			awaitStall()
+			resumes = append(resumes, resume)
+		}
+		for _, resume := range resumes {
+			resume()
+		}
+		within(t, 14*time.Second, "the copies", func() error { return errors.Join(<-copied, <-copied) }) // After 15 s they would be cut.
+		whole := head + string(make([]byte, page)) + old[:half]
+		if min(counts[0], counts[1]) == len(whole) {
+			t.Error("neither copy was ended early")
+		}
+		wantFile(t, d.b+"/g", whole[:counts[0]]+old[counts[0]:])
+		wantFile(t, d.a+"/f", whole[:counts[1]]+old[counts[1]:])
+	}})
 }

@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -60,30 +61,52 @@ var slowScenarios = []scenario{
 	{"an unlinked file stays readable", testUnlinkedButOpen},
 }
 
+// playOn runs a scenario as a subtest, in a new directory.
+func (s scenario) playOn(t *testing.T, cluster *local.Cluster) {
+	t.Run(s.name, func(t *testing.T) {
+		d := dirs{filepath.Join(cluster.MountPath(0), s.name), filepath.Join(cluster.MountPath(1), s.name)}
+		check(t, os.Mkdir(d.a, 0o755))
+		s.run(t, d)
+	})
+}
+
+// Each script has a core, or it would spend its limit in waiting for one.
+//
+//runtests:cores 8
+func TestMountsRunScripts(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Mounts: 2})
+	var waiting sync.WaitGroup
+	for _, s := range slowScenarios {
+		waiting.Go(func() { s.playOn(t, cluster) })
+	}
+	var playing errgroup.Group
+	playing.SetLimit(min(8, runtime.NumCPU()))
+	for _, s := range scripts(t, cluster) {
+		playing.Go(func() error { s.playOn(t, cluster); return nil })
+	}
+	waiting.Wait()
+	check(t, playing.Wait())
+	wantAllSpaceBack(t, cluster)
+}
+
+//runtests:cores 3
 func TestMounts(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Mounts: 2})
-	play := func(s scenario) {
-		t.Run(s.name, func(t *testing.T) {
-			d := dirs{filepath.Join(cluster.MountPath(0), s.name), filepath.Join(cluster.MountPath(1), s.name)}
-			check(t, os.Mkdir(d.a, 0o755))
-			s.run(t, d)
-		})
-	}
-	var playing sync.WaitGroup
-	for _, s := range slices.Concat(scripts(t, cluster), slowScenarios) {
-		playing.Go(func() { play(s) })
-	}
-	playing.Wait()
 	// These count calls or descriptors, or race the kernel's timeouts.
 	for _, s := range slices.Concat(pathScenarios, fileScenarios, lockScenarios, snapshotScenarios) {
-		play(s)
+		s.playOn(t, cluster)
 	}
 	t.Run("a walk that is held up is still checked", func(t *testing.T) { testHeldUpWalk(t, cluster) })
 	t.Run("a write that waits holds up no other request", func(t *testing.T) { testWaitingWrite(t, cluster) })
 	t.Run("a link whose source is reaped meanwhile returns", func(t *testing.T) { testLinkToReaped(t, cluster) })
 	t.Run("a path is checked beside this mount's own rename", func(t *testing.T) { testBesideOwnRename(t, cluster) })
 	t.Run("a caller can be killed during an outage", func(t *testing.T) { testKillDuringOutage(t, cluster) })
+	wantAllSpaceBack(t, cluster)
+}
+
+func wantAllSpaceBack(t *testing.T, cluster *local.Cluster) {
 	t.Run("all space comes back", func(t *testing.T) {
 		check(t, empty(cluster.MountPath(1)))
 		labtest.Eventually(t, time.Minute, func() error {

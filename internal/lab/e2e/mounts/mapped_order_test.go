@@ -140,7 +140,7 @@ func TestTheTruncationOfAMappedFileFollowsMappedWritesToOthers(t *testing.T) {
 	}})
 }
 
-func TestAChangeWaitsForAMappedFilesOtherWriterAndASnapshotDoesNot(t *testing.T) {
+func TestAStoreAndItsMarkerWaitForTheOtherWriterAndASnapshotDoesNot(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 3})
 	top, third := cluster.MountPath(0), cluster.MountPath(2)
 	write(t, top+"/frame", "..")
@@ -148,10 +148,10 @@ func TestAChangeWaitsForAMappedFilesOtherWriterAndASnapshotDoesNot(t *testing.T)
 	writeAt(t, open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY), 1, ".")
 	check(t, cluster.Pause(secondMount))
 	defer cluster.Resume(secondMount)
-	storeWithoutLease(t, memory, 'x')
+	stored := beginLateStore(t, memory, 'x')
 	within(t, 20*time.Second, "a snapshot", func() error { return os.Mkdir(top+"/.snap/own", 0o755) })
-	together(t, func() error { return os.Mkdir(top+"/done", 0o755) }, func() error {
-		time.Sleep(time.Second) // If the change has not got far enough by then, the test only shows less.
+	together(t, func() error { return errors.Join(<-stored, os.Mkdir(top+"/done", 0o755)) }, func() error {
+		time.Sleep(5 * time.Second) // A store that did not wait for the lease would be over by now.
 		return errors.Join(os.Mkdir(third+"/.snap/during", 0o755), cluster.Resume(secondMount))
 	})
 	if read(t, third+"/.snap/during/frame") != "x." {
@@ -162,7 +162,7 @@ func TestAChangeWaitsForAMappedFilesOtherWriterAndASnapshotDoesNot(t *testing.T)
 
 func TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked(t *testing.T) {
 	needProcfs(t)
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	shot := cluster.MountPath(0) + "/shot"
 	check(t, os.Mkdir(shot, 0o755))
 	write(t, shot+"/frame", "......")

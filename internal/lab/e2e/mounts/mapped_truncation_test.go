@@ -21,8 +21,8 @@ func TestATruncationFollowsMappedWritesToItsOwnFile(t *testing.T) {
 		scenario{"under O_SYNC", func(t *testing.T, d dirs) { testTruncationsBesideCommits(t, d, os.O_RDWR|os.O_SYNC) }})
 }
 
-func TestAnUnseenTruncationByPathFollowsMappedWritesToItsOwnFile(t *testing.T) {
-	playInContainers(t, scenario{"truncate", testTruncationByPath})
+func TestAnUntracedTruncationByPathFollowsMappedWritesToItsOwnFile(t *testing.T) {
+	playUntraced(t, scenario{"truncate", testTruncationByPath})
 }
 
 func testTruncationByPath(t *testing.T, d dirs) {
@@ -74,4 +74,51 @@ func testTruncationAfterESTALE(t *testing.T, d dirs) {
 		return nil
 	})
 	storeAndTruncate(t, d)
+}
+
+func TestATruncationThatKeepsTheSizeFollowsMappedWritesToItsOwnFile(t *testing.T) {
+	playAll(t, scenario{"ftruncate", func(t *testing.T, d dirs) {
+		write(t, d.a+"/frame", ".")
+		check(t, os.Chtimes(d.a+"/frame", time.Time{}, time.Unix(1, 0)))
+		file := open(t, d.a+"/frame", os.O_RDWR)
+		mapShared(t, file, page)[0] = 'x'
+		check(t, file.Truncate(1))
+		labtest.Eventually(t, 10*time.Second, func() error {
+			if info, err := os.Stat(d.b + "/frame"); err != nil || info.ModTime().Unix() == 1 {
+				return errors.Join(err, errors.New("the mtime is the old one"))
+			}
+			return nil
+		})
+		wantFile(t, d.b+"/frame", "x")
+	}})
+}
+
+// The stores are too many for one commit.
+func TestATruncationFollowsManyMappedWritesToItsOwnFile(t *testing.T) {
+	const size = 48 << 20
+	playAll(t, scenario{"ftruncate", func(t *testing.T, d dirs) {
+		file := open(t, d.a+"/cache", os.O_CREATE|os.O_RDWR)
+		check(t, errors.Join(file.Truncate(size), file.Sync()))
+		memory, theirs := mapShared(t, file, size), open(t, d.b+"/cache", os.O_RDONLY)
+		for at := 0; at < size; at += page {
+			memory[at] = 'x'
+		}
+		beside(t, func() error { return errors.Join(file.Truncate(size+1), file.Sync()) }, func() error {
+			last := make([]byte, page+1)
+			if n, _ := unix.Pread(int(theirs.Fd()), last, size-page); n == len(last) && last[0] != 'x' {
+				return errors.New("the file has its new size, and lacks the last store")
+			}
+			return nil
+		})
+	}})
+}
+
+func TestAnUntracedTruncationThroughProcfsFollowsMappedWritesToItsOwnFile(t *testing.T) {
+	playUntraced(t, scenario{"truncate", func(t *testing.T, d dirs) {
+		write(t, d.a+"/frame", "...")
+		file := open(t, d.a+"/frame", os.O_RDWR)
+		mapShared(t, file, page)[0] = 'x'
+		check(t, errors.Join(os.Truncate(reopen(file), 3), os.Mkdir(d.b+"/.snap/after", 0o755)))
+		wantFile(t, d.b+"/.snap/after/frame", "x..")
+	}})
 }

@@ -39,7 +39,7 @@ func sendAll(path string) ([]byte, error) {
 // The snapshot needs the shot's lock, since the kernel has not yet looked up its .snap. If it
 // waited for the change, it would wait until the paused mount is fenced, and that one's close would fail.
 // The test runs alone, since a program that another starts would wait to close its copy of that file.
-func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
+func TestAStoreThatWaitsForAnotherWriterDelaysNoChangeAndNoSnapshot(t *testing.T) {
 	needProcfs(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	for name, change := range map[string]func(shot string) error{
@@ -60,17 +60,13 @@ func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
 			other := open(t, cluster.MountPath(1)+"/"+name+"/frame", os.O_WRONLY)
 			writeAt(t, other, 1, ".")
 			check(t, cluster.Pause(secondMount))
-			storeWithoutLease(t, memory, 'x')
-			together(t, func() error { return change(shot) }, func() error {
-				time.Sleep(500 * time.Millisecond) // If the change does not wait by then, the test only shows less.
-				began := time.Now()
-				err := os.Mkdir(shot+"/.snap/during", 0o755)
-				if took := time.Since(began); took > 5*time.Second {
-					t.Errorf("the snapshot took %v", took)
-				}
-				return errors.Join(err, cluster.Resume(secondMount))
-			})
-			check(t, other.Close())
+			defer cluster.Resume(secondMount)
+			stored := beginLateStore(t, memory, 'x')
+			time.Sleep(500 * time.Millisecond) // If the fault does not wait by then, the test only shows less.
+			within(t, 5*time.Second, "the change", func() error { return change(shot) })
+			within(t, 5*time.Second, "the snapshot", func() error { return os.Mkdir(shot+"/.snap/during", 0o755) })
+			check(t, errors.Join(cluster.Resume(secondMount), <-stored))
+			check(t, errors.Join(other.Close(), os.Mkdir(shot+"/later", 0o755))) // That follows the store.
 			_, err := control.CreateSnapshot(cluster.MountPath(1)+"/"+name, "after", 0)
 			check(t, err)
 			wantFile(t, shot+"/.snap/after/frame", "x.")
@@ -97,9 +93,8 @@ func TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset(t *testing.T) {
 // The rest of the write would otherwise wait for the paused mount, and after 3 s a commit would cut it in two.
 func TestAWriteThatHasBegunWaitsForNoLaterMappedWrite(t *testing.T) {
 	needProcfs(t)
-	needHostProc(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-	for name, top := range map[string]string{"host": cluster.MountPath(0), "container": mountInPidNamespace(t, cluster)} {
+	for name, top := range map[string]string{"traced": cluster.MountPath(0), "untraced": mountUntraced(t, cluster)} {
 		t.Run(name, func(t *testing.T) {
 			d := dirs{top + "/" + name, cluster.MountPath(1) + "/" + name}
 			check(t, os.Mkdir(d.a, 0o755))
@@ -111,16 +106,19 @@ func TestAWriteThatHasBegunWaitsForNoLaterMappedWrite(t *testing.T) {
 			check(t, cluster.Pause(secondMount))
 			defer cluster.Resume(secondMount)
 			began := time.Now()
+			var stored <-chan error
 			play(func() error {
 				_, err := frame.Write(source)
 				return err
 			}, func() error {
-				storeWithoutLease(t, memory, 'x')
+				stored = beginLateStore(t, memory, 'x')
+				time.Sleep(5 * time.Second) // A store that did not wait for the lease would be over by now.
 				return nil
 			})
 			if took := time.Since(began); took > 20*time.Second {
 				t.Errorf("the write took %v", took)
 			}
+			check(t, errors.Join(cluster.Resume(secondMount), <-stored))
 		})
 	}
 }

@@ -27,7 +27,9 @@ func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
 		"close(); store(); msync(); die()": true,
 		"close(); store()":                 false,
 		"store(); unmap(); close(); die()": false,
-		"close(); worker(15); msync()":     false,
+		"close(); worker(15); msync()":     true,
+		"store(); worker(9)":               true,
+		"store(); worker(0)":               false,
 		"close(); worker(9)":               true,
 		"worker(9)":                        true,
 	} {
@@ -35,6 +37,16 @@ func TestAWriterThatDiesWithOnlyAMappingLeavesItsFileUnfinished(t *testing.T) {
 		playing.Go(func() { t.Run(steps, func(t *testing.T) { testEndOfMapper(t, top+"/"+steps, steps, unfinished) }) })
 	}
 	playing.Wait()
+}
+
+func TestAnUntracedWriterThatDiesLeavesItsFileUnfinished(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	top := startUntraced(t).MountPath(0)
+	for steps, unfinished := range map[string]bool{"store(); die()": true, "store()": false} {
+		check(t, os.Mkdir(top+"/"+steps, 0o755))
+		testEndOfMapper(t, top+"/"+steps, steps, unfinished)
+	}
 }
 
 // testEndOfMapper reaps the mapper late before Linux 6.15, which then forgets how it has ended.
@@ -52,7 +64,7 @@ os.write(f, bytes(100))
 c.mmap.restype = ctypes.c_void_p
 pages = ctypes.c_void_p(c.mmap(None, 100, 3, 1, f, ctypes.c_long(0)))
 close, store, die = lambda: os.close(f), lambda: ctypes.memset(pages, 1, 50), lambda: os.kill(os.getpid(), 9)
-worker = lambda signal: os.wait() if os.fork() else (store(), os.kill(os.getpid(), signal))
+worker = lambda signal: os.wait() if os.fork() else (store(), os.kill(os.getpid(), signal), os._exit(0))
 msync, unmap = lambda: c.msync(pages, 100, 4), lambda: c.munmap(pages, 100)
 `+steps+`"`)
 	wantUnfinishedIn(t, shot, unfinished)
@@ -61,7 +73,7 @@ msync, unmap = lambda: c.msync(pages, 100, 4), lambda: c.munmap(pages, 100)
 	for began := time.Now(); unfinished && time.Since(began) < 30*time.Second; time.Sleep(100 * time.Millisecond) { // Word of a close takes a moment.
 		report, err := control.Survey(shot, client.Snapshot{}, frames.Options{Range: wanted, Trust: frames.Patterns{"*.abc"}})
 		if check(t, err); report.Ready {
-			t.Fatal("half a cache is safe")
+			t.Fatal("half a cache is complete")
 		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 
 // The changes are at the top, whose lock the mount's first lookup of its own needs too.
 func TestStoresPrecedeChangesOnAMountThatSeesNoMappers(t *testing.T) {
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	testStoresPrecedeChanges(t, dirs{cluster.MountPath(0), cluster.MountPath(1)})
 }
 
@@ -69,7 +69,7 @@ func TestStoresPrecedeChangesWhileTheirMapperKeepsProcfsWaiting(t *testing.T) {
 
 // The kernel holds up a file's write-backs during its truncation, and its opens during a cached write.
 func TestChangesOfMappedFilesDoNotWaitForEachOther(t *testing.T) {
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	var tasks []func() error
 	for i := range 3 {
 		file := open(t, fmt.Sprint(cluster.MountPath(0), "/", i), os.O_CREATE|os.O_RDWR|os.O_SYNC)
@@ -108,7 +108,7 @@ func TestManyStoresPrecedeAChange(t *testing.T) {
 // A remount drops unused names, as a want of memory does. The change would keep the directory of secrets from being looked up again.
 func TestStoresPrecedeAChangeInTheTopAfterTheKernelHasDroppedItsNames(t *testing.T) {
 	needProcfs(t)
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	write(t, cluster.MountPath(0)+"/frame", "......")
 	testStoresAfterDroppedNames(t, cluster)
 }
@@ -116,7 +116,7 @@ func TestStoresPrecedeAChangeInTheTopAfterTheKernelHasDroppedItsNames(t *testing
 // The pin ends with the first mapping, and no change comes between the two.
 func TestStoresToAFileThatIsMappedAgainPrecedeAChangeInTheTop(t *testing.T) {
 	needProcfs(t)
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	name := cluster.MountPath(0) + "/frame"
 	write(t, name, "......")
 	file := open(t, name, os.O_RDWR)
@@ -130,7 +130,7 @@ func TestStoresToAFileThatIsMappedAgainPrecedeAChangeInTheTop(t *testing.T) {
 // Nor can a user copy her mount, if she may make no user namespace. The pin must end with the file.
 func TestStoresPrecedeAChangeInTheTopOfAMountThatCannotBeCopied(t *testing.T) {
 	needProcfs(t)
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	top := cluster.MountPath(0)
 	check(t, unix.Mount("", top, "", unix.MS_UNBINDABLE, ""))
 	write(t, top+"/frame", "......")
@@ -151,7 +151,7 @@ func testStoresAfterDroppedNames(t *testing.T, cluster *local.Cluster) {
 // A paused mount covers this one, so each secret name takes the five seconds that are allowed.
 func TestAChangeWaitsOnlyOnceForAMountThatCannotReachItself(t *testing.T) {
 	needProcfs(t)
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	top := cluster.MountPath(0)
 	var tables []*os.File
 	for i := range 40 {
@@ -187,7 +187,7 @@ func lockTop(t *testing.T, top string) (unlock func()) {
 // lock. After the first piece, that pause would be taken for the end.
 func TestAWriteThatWaitsForTheTopIsNotCutInHalf(t *testing.T) {
 	needProcfs(t)
-	cluster := startInContainers(t)
+	cluster := startUntraced(t)
 	top, frame := cluster.MountPath(0), random(1<<20)
 	file := open(t, top+"/frame", os.O_CREATE|os.O_RDWR|os.O_SYNC)
 	defer lockTop(t, top)()
@@ -208,7 +208,7 @@ func TestAWriteThatWaitsForTheTopIsNotCutInHalf(t *testing.T) {
 // Each file is opened with O_RDWR between two pieces. With a wait for the top, no write could end within two seconds.
 func TestAWriteDoesNotPauseWhenItsFileBecomesMappable(t *testing.T) {
 	needProcfs(t)
-	top := startInContainers(t).MountPath(0)
+	top := startUntraced(t).MountPath(0)
 	var files []*os.File
 	for i := range 10 { // On a slow machine a write can take that long anyway.
 		files = append(files, open(t, fmt.Sprint(top, "/", i), os.O_CREATE|os.O_WRONLY|os.O_SYNC))

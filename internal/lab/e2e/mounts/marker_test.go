@@ -16,21 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func playInContainers(t *testing.T, scenarios ...scenario) {
-	needProcfs(t)
-	cluster := startInContainers(t)
-	for _, s := range scenarios {
-		t.Run(s.name, func(t *testing.T) {
-			d := dirs{cluster.MountPath(0) + "/" + s.name, cluster.MountPath(1) + "/" + s.name}
-			check(t, os.Mkdir(d.a, 0o755))
-			s.run(t, d)
-		})
-	}
-}
-
 // It runs alone, since a program that another test starts would wait to close its copy of a file whose write has stalled.
-func TestWritesInAContainer(t *testing.T) {
-	playInContainers(t,
+func TestUntracedWrites(t *testing.T) {
+	playUntraced(t,
 		scenario{"no snapshot has part of a write", testObservedWrites},
 		scenario{"nor of an overwrite", testOverwritesAreWhole},
 		scenario{"a stat is not taken for the end of a write", testWritesBesideStats},
@@ -39,12 +27,28 @@ func TestWritesInAContainer(t *testing.T) {
 		scenario{"a change of an open file waits for no marker", testChangesOfAnOpenFile},
 		scenario{"nor does that of a mapped file", testChangesOfAMappedFile},
 		scenario{"a write-back waits for a write that is being copied", testWriteBackBesideCachedWrite},
-		scenario{"an append that cannot be recognised covers no bytes", testUnseenAppend},
-		scenario{"nor in a file that was empty when it was opened", testUnseenAppendToAnEmptyFile},
-		scenario{"nor any that are zeros", testUnseenAppendAfterZeros},
-		scenario{"nor beside a stat", testUnseenAppendBesideAStat},
+		scenario{"an append that cannot be recognised covers no bytes", testUntracedAppend},
+		scenario{"nor in a file that was empty when it was opened", testUntracedAppendToAnEmptyFile},
+		scenario{"nor any that are zeros", testUntracedAppendAfterZeros},
+		scenario{"nor beside a stat", testUntracedAppendBesideAStat},
+	)
+}
+
+func TestUntracedWritesThatMayBeAppends(t *testing.T) {
+	t.Parallel()
+	playUntraced(t,
+		scenario{"an append that is repeated at once covers no bytes", testUntracedAppendThatIsRepeated},
+		scenario{"a frame can be saved beside another mount's save", testUntracedSaveBesideAnotherSave},
+		scenario{"adjoining ranges need one second try each", testUntracedWritesOfAdjoiningRanges},
+	)
+}
+
+func TestAContainersPlainWritesAreTakenForNoAppends(t *testing.T) {
+	t.Parallel()
+	playInAContainer(t,
 		scenario{"a frame can be saved beside another mount's save", testSaveBesideAnotherSave},
 		scenario{"a plain write at the old end is taken for no append", testPlainWriteAtOldEnd},
+		scenario{"adjoining ranges need no second try", testWritesOfAdjoiningRanges},
 	)
 }
 
@@ -172,7 +176,7 @@ func wantQuickChangesAfter(t *testing.T, d dirs, use func(path string)) {
 	}
 }
 
-func testUnseenAppend(t *testing.T, d dirs) {
+func testUntracedAppend(t *testing.T, d dirs) {
 	write(t, d.a+"/log", "first ")
 	file := afterAnotherMountsAppend(t, d, 0)
 	third := func() error { return appendByFlag(file, []byte("third")) }
@@ -191,7 +195,7 @@ func appendByFlag(file *os.File, data []byte) error {
 	return err
 }
 
-func testUnseenAppendToAnEmptyFile(t *testing.T, d dirs) {
+func testUntracedAppendToAnEmptyFile(t *testing.T, d dirs) {
 	file, want := open(t, d.a+"/log", os.O_CREATE|os.O_TRUNC|os.O_WRONLY), ""
 	for range 2 { // The first is at offset 0.
 		writeAt(t, open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC), int64(len(want)), "theirs ")
@@ -203,7 +207,7 @@ func testUnseenAppendToAnEmptyFile(t *testing.T, d dirs) {
 }
 
 // The append has taken its offset, and stalls before its first request. The stat then tells the kernel the true size.
-func testUnseenAppendBesideAStat(t *testing.T, d dirs) {
+func testUntracedAppendBesideAStat(t *testing.T, d dirs) {
 	write(t, d.a+"/log", "first ")
 	file := afterAnotherMountsAppend(t, d, 0)
 	source, play := stallingWrite(t)
@@ -220,7 +224,7 @@ func testUnseenAppendBesideAStat(t *testing.T, d dirs) {
 }
 
 // Under O_SYNC the kernel learns the true size only after the refusal, so the next try can have the old offset too.
-func testUnseenAppendThatIsRepeated(t *testing.T, d dirs) {
+func testUntracedAppendThatIsRepeated(t *testing.T, d dirs) {
 	file, want := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_SYNC), ""
 	for range 5 {
 		writeAt(t, open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC), int64(len(want)), "theirs ")
@@ -235,7 +239,6 @@ func testUnseenAppendThatIsRepeated(t *testing.T, d dirs) {
 }
 
 func testSaveBesideAnotherSave(t *testing.T, d dirs) {
-	needHostProc(t)
 	write(t, d.a+"/source", "SENT")
 	file := open(t, d.a+"/frame", os.O_CREATE|os.O_TRUNC|os.O_WRONLY)
 	write(t, d.b+"/frame", "....")
@@ -247,21 +250,8 @@ func testSaveBesideAnotherSave(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/frame", "OURSSENT")
 }
 
-func TestWritesInAContainerWithoutTheHostsProcfs(t *testing.T) {
-	t.Parallel()
-	needHostProc(t)
-	cluster, d := startAsRoot(t, 2)
-	proc := t.TempDir() + "/proc"
-	check(t, os.Symlink("/proc", proc))
-	d.a = mountInPidNamespace(t, cluster, "--host-proc", proc)
-	check(t, os.Remove(proc))
-	t.Run("an append that is repeated at once covers no bytes", func(t *testing.T) { testUnseenAppendThatIsRepeated(t, d) })
-	t.Run("a frame can be saved beside another mount's save", func(t *testing.T) { testUnseenSaveBesideAnotherSave(t, d) })
-	t.Run("adjoining ranges need no second try", func(t *testing.T) { testUnseenWritesOfAdjoiningRanges(t, d) })
-}
-
 // The mount cannot tell these writes from appends. Go repeats a write after EINTR, as most languages' libraries do.
-func testUnseenSaveBesideAnotherSave(t *testing.T, d dirs) {
+func testUntracedSaveBesideAnotherSave(t *testing.T, d dirs) {
 	for name, flags := range map[string]int{"/direct": 0, "/cached": os.O_SYNC} {
 		file := open(t, d.a+name, os.O_CREATE|os.O_TRUNC|os.O_WRONLY|flags)
 		for offset := range int64(3) {
@@ -274,7 +264,6 @@ func testUnseenSaveBesideAnotherSave(t *testing.T, d dirs) {
 }
 
 func testPlainWriteAtOldEnd(t *testing.T, d dirs) {
-	needHostProc(t)
 	write(t, d.a+"/log", "first ")
 	file := afterAnotherMountsAppend(t, d, 0)
 	writeAt(t, file, 6, "SECOND")
@@ -326,10 +315,4 @@ func TestAStalledWritevTakesNoFinishedWriteAlong(t *testing.T) {
 		check(t, errors.Join(err, <-written))
 		wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
 	}})
-}
-
-func TestAMountThatCannotReachItselfCutsNoUnseenWrite(t *testing.T) {
-	needRoot(t)
-	needHostProc(t)
-	testWriteOnDetachedMount(t, startInContainers(t))
 }

@@ -27,7 +27,7 @@ func TestAMoveIsFollowedThroughAQueueOfChanges(t *testing.T) {
 			return errors.Join(syscall.Mkdir(here+".d", 0o755), syscall.Rmdir(here+".d"))
 		},
 	}
-	for kind, mount := range map[string]string{"on the host": top.b, "in a container": mountInPidNamespace(t, cluster)} {
+	for kind, mount := range map[string]string{"traced": top.b, "untraced": mountUntraced(t, cluster)} {
 		for name, change := range changes {
 			name += " " + kind
 			t.Run(name, func(t *testing.T) {
@@ -84,7 +84,8 @@ func TestNothingIsChangedByWayOfADirectoryThatWasMovedAndRemoved(t *testing.T) {
 	wantErrno(t, syscall.Rename(notes, notes+".old"), syscall.ENOENT)
 	wantErrno(t, syscall.Unlink(notes), syscall.ENOENT)
 	check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
-	open(t, from(shot, "/.."), unix.O_DIRECTORY) // This is how find and du leave a directory.
+	_, err := os.Open(from(shot, "/.."))
+	wantErrno(t, err, syscall.ESTALE)
 	wantFile(t, d.a+"/sq1/notes", "sq1")
 }
 

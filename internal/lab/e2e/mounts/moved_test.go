@@ -160,7 +160,7 @@ func testParentAtALongPath(t *testing.T, d dirs) {
 func TestAMoveIsFollowedOnAMountThatHasBeenCovered(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startAsRoot(t, 2)
-	d := dirs{cluster.MountPath(0), mountInPidNamespace(t, cluster)}
+	d := dirs{cluster.MountPath(0), mountUntraced(t, cluster)}
 	shot := holdShot(t, d)
 	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
 	check(t, unix.Mount("cover", d.b, "tmpfs", 0, ""))
@@ -399,11 +399,10 @@ func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
 }
 
 // The bystander has the caller's ids, and is stalled in another kind of call on another mount.
-func TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory(t *testing.T) {
+func TestABystanderLetsNobodyChangeTheFormerParentOfARemovedDirectory(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	needHostProc(t)
-	cluster := startInContainers(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
 	shot := holdShot(t, d)
 	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
@@ -412,7 +411,7 @@ func TestNoUnseenCallerChangesTheFormerParentOfARemovedDirectory(t *testing.T) {
 		return err
 	}
 	remove := func() error { return syscall.Unlink(from(shot, "/../notes")) }
-	check(t, inGroup(func() error { return syscall.Stat(from(shot, "/.."), new(syscall.Stat_t)) }))
+	check(t, inGroup(func() error { return syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)) }))
 	wantErrno(t, inGroup(remove), syscall.ENOENT)
 
 	other, thread := local.Node{Kind: local.Mount}, make(chan int, 1)
@@ -445,5 +444,26 @@ func TestTheParentOfARemovedDirectoryCanBeRead(t *testing.T) {
 		shot := holdShot(t, d)
 		check(t, os.RemoveAll(d.a+"/sq1/shot"))
 		wantFile(t, from(shot, "/../notes"), "sq1")
+		open(t, from(shot, "/.."), unix.O_DIRECTORY) // This is how find and du leave a directory.
+	}}, scenario{"moved back", func(t *testing.T, d dirs) {
+		shot := holdShot(t, d)
+		labtest.Shell(t, d.a, "mv sq1/shot sq2; mv sq2/shot sq1/old; rm -r sq1/old")
+		wantFile(t, from(shot, "/../notes"), "sq1")
 	}})
+}
+
+func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	read := scenario{"read", func(t *testing.T, d dirs) {
+		shot := holdShot(t, d)
+		check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
+		_, err := os.ReadFile(from(shot, "/../notes"))
+		wantErrno(t, err, syscall.ESTALE)
+		wantErrno(t, syscall.Stat(from(shot, "/.."), new(syscall.Stat_t)), syscall.ESTALE)
+		wantErrno(t, syscall.Stat(from(shot, "/notes"), new(syscall.Stat_t)), syscall.ENOENT)
+		check(t, syscall.Fstat(int(shot.Fd()), new(syscall.Stat_t)))
+		wantFile(t, d.b+"/sq1/notes", "sq1")
+	}}
+	t.Run("traced", func(t *testing.T) { playAll(t, read) })
+	t.Run("untraced", func(t *testing.T) { playUntraced(t, read) })
 }

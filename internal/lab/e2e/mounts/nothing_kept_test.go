@@ -10,19 +10,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
 
-// What the kernel answers by itself, a paused mount cannot take back. A remount passes on the last release's option for that.
+// What the kernel answers by itself, a paused mount cannot take back.
 func TestTheKernelAsksForEveryLiveNameWhateverTheOptions(t *testing.T) {
 	t.Parallel()
 	mount := local.Node{Kind: local.Mount, Index: 1}
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
 		if node == mount {
-			cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"=", "REALMFS_KERNEL_CACHE=1")
-			cmd.Args = append(cmd.Args, "--kernel-cache", "--trace")
+			cmd.Args = append(cmd.Args, "--read-leases", "--trace")
 		}
 	}})
 	check(t, os.MkdirAll(cluster.MountPath(0)+"/show/shot", 0o755))

@@ -34,12 +34,12 @@ var pageScenarios = []scenario{
 }
 
 // TestPageCache covers mappings, cached pages and split writes. If root runs it, the
-// first mount has a pid namespace of its own, where it cannot tell its callers apart.
+// first mount may not trace its callers.
 func TestPageCache(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
-		if node == (local.Node{Kind: local.Mount}) && os.Geteuid() == 0 {
-			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
+		if node.Index == 0 {
+			untrace(node, cmd)
 		}
 	}})
 	for _, s := range pageScenarios {

@@ -11,7 +11,7 @@ import (
 // A read through the kernel's pages could give their padding if the file grew, whatever the file holds.
 func TestAProgramIsReadPastTheKernelsPages(t *testing.T) {
 	t.Parallel()
-	if isLinuxBefore(t, 6, 6) {
+	if readsThroughPages(t) {
 		t.Skip("on this kernel all reads use its pages")
 	}
 	d := withLeases(t, true)

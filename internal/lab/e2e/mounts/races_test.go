@@ -49,8 +49,8 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 	)
 }
 
-func TestAShrunkFilesLastPageBesideWritesInAContainer(t *testing.T) {
-	cluster := startInContainers(t)
+func TestAShrunkFilesLastPageBesideUntracedWrites(t *testing.T) {
+	cluster := startUntraced(t)
 	testLastPageOfAShrunkFile(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, writeFirstByte)
 }
 

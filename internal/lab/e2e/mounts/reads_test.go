@@ -24,9 +24,13 @@ func playAll(t *testing.T, scenarios ...scenario) {
 }
 
 func playOn(t *testing.T, cluster *local.Cluster, scenarios ...scenario) {
+	playIn(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, scenarios...)
+}
+
+func playIn(t *testing.T, top dirs, scenarios ...scenario) {
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
-			d := dirs{filepath.Join(cluster.MountPath(0), s.name), filepath.Join(cluster.MountPath(1), s.name)}
+			d := dirs{filepath.Join(top.a, s.name), filepath.Join(top.b, s.name)}
 			check(t, os.Mkdir(d.a, 0o755))
 			s.run(t, d)
 		})

@@ -60,7 +60,7 @@ func sessionsOf(t *testing.T, cluster *local.Cluster) (sessions string) {
 func TestRemount(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	for _, flag := range []string{"--no-read-leases", "--kernel-cache"} { // The latter means --read-leases, and comes with an upgraded mount.
+	for _, flag := range []string{"--no-read-leases", "--read-leases"} {
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
 			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
@@ -164,7 +164,12 @@ func testRemountKeepsTasks(t *testing.T, d dirs) {
 	task := startPinned(t, d.a+"/shot", "--live", d.a+"/shot/out")
 	task.do("cd "+d.a+"/shot; exec 3>out/frame; printf half >&3", "")
 	write(t, d.b+"/shot/scene", "v2")
+	check(t, os.MkdirAll(d.a+"/show/render", 0o755))
+	robbed := startPinned(t, "--live", d.a+"/show", "--live", d.a+"/show/render")
+	robbed.do("cd "+d.a+"/show; rmdir render; mkdir render; echo >render/frame; printf done", "done")
 	check(t, remount(t, d.a))
+	check(t, os.Rename(d.b+"/show/render", d.b+"/show/old"))
+	robbed.finish(125, "was moved")
 	task.do("cat scene >&3; exec 3>&-; printf '%s ' *", "out scene texture ")
 	next := startPinned(t, d.a+"/shot")
 	next.do("cat "+d.a+"/shot/scene", "v2")
@@ -223,7 +228,7 @@ func runBrokenRelease(part *handover.Part) {
 		fmt.Fprintln(os.Stderr, "an early failure")
 		os.Exit(1)
 	case part.Role == handover.Rehearsing:
-		_ = handover.Ready(true)
+		_ = handover.Ready()
 	default:
 		panic(part.GiveBack(errors.New(string(defect))))
 	}

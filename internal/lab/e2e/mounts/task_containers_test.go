@@ -21,14 +21,15 @@ func TestATaskDependsOnlyOnTheNamesBelowItsVolume(t *testing.T) {
 				said=$($task $realmfs pin --live $volume/render/beauty -- sh -c "mv $other/egret/render $other/v1; touch $volume/render/beauty/4; true" 2>&1) && exit 1
 				[[ $said == *"was moved"* ]]'`)
 	}}
-	playAll(t, test)
-	playInContainers(t, test)
+	t.Run("on the host", func(t *testing.T) { playAll(t, test) })
+	t.Run("in a container", func(t *testing.T) { playInAContainer(t, test) })
+	t.Run("untraced", func(t *testing.T) { playUntraced(t, test) })
 }
 
-func TestAnUnseenTaskPassesAChangedDirectoryByItsOtherGroups(t *testing.T) {
+func TestAContainersTaskPassesAChangedDirectoryByItsOtherGroups(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	playInContainers(t, scenario{"groups", testTaskOfAGroupsMember})
+	playInAContainer(t, scenario{"groups", testTaskOfAGroupsMember})
 }
 
 func testTaskOfAGroupsMember(t *testing.T, d dirs) {

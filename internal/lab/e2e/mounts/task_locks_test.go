@@ -29,6 +29,33 @@ func TestADirectorysLockHoldsBetweenTasks(t *testing.T) {
 	second.finish(125, "was moved")
 }
 
+func TestATaskIsRefusedTheLockOfADirectoryThatOnlyItHas(t *testing.T) {
+	t.Parallel()
+	labtest.NeedTool(t, "flock")
+	playUsersTasks(t, `mkdir -p cache/inner textures; chmod 777 cache
+		refused() { said=$(LC_ALL=C "$@" true 2>&1) && return 1; [[ $said == *"No locks available"* ]]; }
+		for user in 0 1001; do
+			own=(as $user $realmfs pin textures --live . --)
+			refused "${own[@]}" flock .
+			refused "${own[@]}" flock -sn cache/inner
+			refused "${own[@]}" $realmfs pin --live cache --live . -- flock cache
+			refused as $user $realmfs pin --live . -- $realmfs pin textures --live . -- flock cache
+			"${own[@]}" $realmfs pin textures --live . -- flock textures true
+			for shared in scene $disk $disk/scene; do
+				"${own[@]}" flock $shared true
+				exec 3<$shared; flock 3; "${own[@]}" flock -n -E 0 $shared false 3<&-; exec 3<&-
+			done
+			exec 3<cache; flock 3; as $user $realmfs pin --live . -- flock -n -E 0 cache false 3<&-; exec 3<&-
+			"${own[@]}" flock 3 3<cache
+		done
+		[[ $($realmfs pin ../assets --live . -- grep ^Seccomp /proc/self/status) == "$(grep ^Seccomp /proc/self/status)" ]]
+		[[ $($realmfs pin textures --live . -- grep -E '^(Cap|NoNew|Specul)' /proc/self/status) == "$(grep -E '^(Cap|NoNew|Specul)' /proc/self/status)" ]]
+		said=$($realmfs pin textures --live . -- setpriv --reuid 1001 --regid 1001 --clear-groups $realmfs pin --live . -- true 2>&1) && exit 1
+		[[ $said == *"needs a seccomp listener"* ]]
+		said=$(task sh -c 'for child in $(grep -ls "^PPid:.$PPID$" /proc/[0-9]*/status | cut -d/ -f3); do [ $child = $$ ] || kill -9 $child; done; exec sleep 170' 2>&1) && exit 1
+		[[ $said == *"listener has ended early"* ]]`)
+}
+
 func TestADirectorysLockOutlastsANewNameFromAnotherMount(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
@@ -61,7 +88,8 @@ func TestATaskFailsThatWritesFromBelowAMovedLiveDirectory(t *testing.T) {
 		idler.finish(0, "")
 	}}
 	t.Run("on the host", func(t *testing.T) { playAll(t, test) })
-	t.Run("in a container", func(t *testing.T) { playInContainers(t, test) })
+	t.Run("in a container", func(t *testing.T) { playInAContainer(t, test) })
+	t.Run("untraced", func(t *testing.T) { playUntraced(t, test) })
 }
 
 func TestATaskInARenamedLiveDirectoryTakesNoNameFromOthers(t *testing.T) {
@@ -97,8 +125,9 @@ func TestATaskFailsThatWritesItsOpenFrameInAReplacedLiveDirectory(t *testing.T) 
 		changer.do("chmod 600 old", "")
 		changer.finish(125, "was moved")
 	}}
-	playAll(t, test)
-	playInContainers(t, test)
+	t.Run("on the host", func(t *testing.T) { playAll(t, test) })
+	t.Run("in a container", func(t *testing.T) { playInAContainer(t, test) })
+	t.Run("untraced", func(t *testing.T) { playUntraced(t, test) })
 }
 
 func TestADirectoryThatComesBackHasItsLocksAndItsPath(t *testing.T) {
@@ -133,6 +162,7 @@ func TestOnlyTheWriterOfAFileFailsWhenItsLiveDirectoryIsReplaced(t *testing.T) {
 		writer.finish(125, "was moved")
 	}}
 	closed := scenario{"closed", func(t *testing.T, d dirs) { testReaderBeside(t, d, "echo more >>out/log") }}
+	changed := scenario{"changed", func(t *testing.T, d dirs) { testReaderBeside(t, d, "chmod 600 out/log") }}
 	shared := scenario{"shared", func(t *testing.T, d dirs) {
 		labtest.Shell(t, d.a, "mkdir -p out/assets; printf old >out/log")
 		viewer := startPinned(t, d.a+"/out/assets", "--live", d.a+"/out") // Its directories have nodes of their own.
@@ -148,7 +178,8 @@ func TestOnlyTheWriterOfAFileFailsWhenItsLiveDirectoryIsReplaced(t *testing.T) {
 		viewer.finish(0, "")
 	}}
 	t.Run("host", func(t *testing.T) { playAll(t, movedIn, shared) })
-	t.Run("container", func(t *testing.T) { playInContainers(t, movedIn, closed, shared) })
+	t.Run("container", func(t *testing.T) { playInAContainer(t, movedIn, closed, changed, shared) })
+	t.Run("untraced", func(t *testing.T) { playUntraced(t, movedIn, closed, changed, shared) })
 }
 
 // testReaderBeside takes an outsider's change of a file that a task has read.
@@ -206,6 +237,28 @@ func TestATaskFailsWhoseFrameIsInAReplacedDirectoryInsideALiveOne(t *testing.T) 
 			task.finish(0, "")
 		}
 	}}
+	remade := scenario{"remade", func(t *testing.T, d dirs) {
+		const write, replaceRender = " && echo >shot/render/frame", "mv shot/render shot/theirs; mkdir shot/render"
+		for _, c := range []struct {
+			own, theirs, later string
+			status             int
+		}{
+			{"rm -r shot/render && mkdir shot/render" + write, "mv shot theirs; mkdir -p shot/render", ":", 125},
+			{"rm -r shot && mkdir -p shot/render" + write, "rm -r shot/render; mkdir shot/render", ":", 125},
+			{"mv shot old && mkdir -p shot/render && cd shot/render", replaceRender, "echo >frame", 125},
+			{"mkdir -p new/render && echo >new/render/frame && mv shot old && mv new shot", replaceRender, ":", 125},
+			{"echo >shot/render/frame", replaceRender, "mv shot/render shot/final", 125},
+			{"rm -r shot/render && mkdir shot/render" + write + " && mv shot done", "mv done/render taken", ":", 0},
+			{"mkdir shot/tmp && echo >shot/tmp/frame && mv shot/tmp/frame shot/render", "rmdir shot/tmp", ":", 0},
+		} {
+			labtest.Shell(t, d.a, "rm -rf ./*; mkdir -p shot/render")
+			task := startPinned(t, "--live", d.a, "--live", d.a+"/shot/render")
+			task.do("cd "+d.a+" && "+c.own+" && printf done", "done")
+			labtest.Shell(t, d.b, c.theirs)
+			task.do(c.later+" && printf done", "done")
+			task.finish(c.status, map[int]string{125: "was moved"}[c.status])
+		}
+	}}
 	outer := scenario{"outer", func(t *testing.T, d dirs) {
 		labtest.Shell(t, d.a, "mkdir render")
 		writer, reader := startIn(t, d.a+"/render"), startIn(t, d.a+"/render")
@@ -221,7 +274,9 @@ func TestATaskFailsWhoseFrameIsInAReplacedDirectoryInsideALiveOne(t *testing.T) 
 		replaced("between", func(shot string) []string { return []string{shot + "/assets"} }),
 		replaced("nested", func(shot string) []string { return []string{"--live", shot + "/render"} }),
 		own,
+		remade,
 	}
 	t.Run("host", func(t *testing.T) { playAll(t, all...) })
-	t.Run("container", func(t *testing.T) { playInContainers(t, all...) })
+	t.Run("container", func(t *testing.T) { playInAContainer(t, all...) })
+	t.Run("untraced", func(t *testing.T) { playUntraced(t, all...) })
 }

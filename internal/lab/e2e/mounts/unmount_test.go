@@ -38,6 +38,7 @@ func TestAnUnmountRightAfterACloseOnAMountThatHasMoved(t *testing.T) {
 	check(t, unix.Mount(cluster.MountPath(1), top, "", unix.MS_BIND, ""))
 	t.Cleanup(func() { _ = unix.Unmount(top, unix.MNT_DETACH) })
 	check(t, unix.Unmount(cluster.MountPath(1), 0))
+	labtest.DropCopies(t, cluster.MountPath(1))
 	testUnmountRightAfterAClose(t, cluster, top, false)
 }
 
@@ -53,7 +54,8 @@ func testUnmountRightAfterAClose(t *testing.T, cluster *local.Cluster, top strin
 	}
 	check(t, errors.Join(file.Close(), cluster.Pause(secondMount), unix.Munmap(mapping)))
 	check(t, errors.Join(unix.Unmount(top, 0), cluster.Resume(secondMount)))
-	if report := framesAfterTheUnmount(t, cluster); strings.Contains(report, "being written") {
+	labtest.DropCopies(t, top)
+	if report := framesAfterTheUnmount(t, cluster); strings.Contains(report, "being written") || strings.Contains(report, "left unfinished") {
 		t.Errorf("the file was closed before the unmount:\n%s", report)
 	}
 }
@@ -71,7 +73,7 @@ func TestAForcedUnmountUnderAWriterLeavesTheFileUnfinished(t *testing.T) {
 	check(t, unix.Unmount(cluster.MountPath(1), unix.MNT_FORCE|unix.MNT_DETACH))
 	_ = file.Close() // The connection has ended.
 	check(t, cluster.Resume(secondMount))
-	if report := framesAfterTheUnmount(t, cluster); !strings.Contains(report, "being written") {
+	if report := framesAfterTheUnmount(t, cluster); !strings.Contains(report, "left unfinished") {
 		t.Errorf("the file was open at the unmount:\n%s", report)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"syscall"
@@ -93,14 +92,13 @@ func testKillingCallers(t *testing.T, cluster *local.Cluster, dir string) {
 	}
 }
 
-// Such a mount cannot tell this signal from a fatal one.
-func TestASignalEndsNoStalledSaveInAContainer(t *testing.T) {
+func TestASignalEndsNoStalledUntracedSave(t *testing.T) {
 	t.Parallel()
 	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can make a pid namespace")
+		labtest.Skip(t, "only root can take a capability away")
 	}
 	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
-	w := startWriter(t, mountInPidNamespace(t, cluster)+"/frame")
+	w := startWriter(t, mountUntraced(t, cluster)+"/frame")
 	w.do("sync", fine)
 	eachStore(t, cluster, cluster.Pause)
 	resume := sync.OnceFunc(func() { eachStore(t, cluster, cluster.Resume) })
@@ -133,21 +131,4 @@ func syncAmidSignals(file *os.File) error {
 		}
 	}()
 	return syscall.Fsync(int(file.Fd()))
-}
-
-// mountInPidNamespace makes a mount that cannot see its callers, as in a container.
-func mountInPidNamespace(t *testing.T, cluster *local.Cluster, flags ...string) string {
-	dir := labtest.Dir(t)
-	mount := exec.Command(labtest.Binary(t), append([]string{"mount", dir, "--metas", cluster.MetaAddresses()[0]}, flags...)...)
-	mount.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
-	check(t, mount.Start())
-	t.Cleanup(func() {
-		check(t, errors.Join(syscall.Unmount(dir, syscall.MNT_DETACH), mount.Process.Kill()))
-		_ = mount.Wait() // It was killed.
-	})
-	labtest.Eventually(t, time.Minute, func() error {
-		_, err := os.Stat(filepath.Join(dir, ".snap"))
-		return err
-	})
-	return dir
 }

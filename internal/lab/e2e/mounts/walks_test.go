@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
@@ -50,10 +52,30 @@ func TestACallWithoutClocksAsksEachShardOnce(t *testing.T) {
 	check(t, os.MkdirAll(d.a+path, 0o755))
 	write(t, d.a+path+"/frame", "one")
 	awaitLeases(t, d.b, 2*shards-1, func() { check(t, unix.Fstatat(unix.AT_FDCWD, d.b+path, new(unix.Stat_t), 0)) })
+	link, top := t.TempDir()+"/farm", int(open(t, d.b, unix.O_PATH).Fd())
+	check(t, os.Symlink(d.b, link))
+	awaitLeases(t, d.b, 2*shards-1, func() { check(t, unix.Fstatat(unix.AT_FDCWD, link+path, new(unix.Stat_t), 0)) })
+	awaitLeases(t, d.b, 2*shards-1, func() { check(t, unix.Fstatat(top, path[1:], new(unix.Stat_t), 0)) })
 	awaitLeases(t, d.b, 2*shards-1, func() {
 		fd, err := unix.Open(d.b+path+"/frame", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		check(t, errors.Join(err, unix.Close(fd)))
 	})
+
+	// The kind of call does not matter, nor how its path reaches the mount.
+	missing := d.b + path + "/missing"
+	for name, call := range map[string]func() error{
+		"unlink":         func() error { return unix.Unlink(missing) },
+		"mkdir":          func() error { return unix.Mkdir(missing+"/shot", 0o755) },
+		"create":         func() error { return os.WriteFile(missing+"/frame", nil, 0o644) },
+		"rename":         func() error { return unix.Rename(missing+"/frame", "frame") },
+		"stat by procfs": func() error { return unix.Stat(fmt.Sprint("/proc/self/fd/", top, path, "/missing"), new(unix.Stat_t)) },
+	} {
+		awaitLeases(t, d.b, 2*shards-1, func() {
+			if err := call(); !errors.Is(err, unix.ENOENT) {
+				t.Fatalf("%s gave %v", name, err)
+			}
+		})
+	}
 }
 
 func TestACreateWithoutClocksNeedsNoReadOfItsFile(t *testing.T) {
@@ -216,5 +238,72 @@ func TestACallThatStartsWhereTheLastHasEndedIsNotTakenForIt(t *testing.T) {
 	check(t, os.Chmod(d.a+"/covered", 0o700))
 	if errno := stat(""); errno != 0 || status.Mode&0o777 != 0o700 {
 		t.Errorf("after a chmod, it has mode %o and error %d", status.Mode, errno)
+	}
+}
+
+func TestAStatThatEndsInAnotherNamespacesMountIsNotContinued(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	testStatAfterOneInAnotherNamespace(t, withoutLeases(t), reopen)
+}
+
+func TestAStatIsNotContinuedThroughALinkThatChangesMeanwhile(t *testing.T) {
+	needRoot(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(_ local.Node, cmd *exec.Cmd) {
+		cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"=false")
+	}})
+	d, link, changed := dirs{cluster.MountPath(0), cluster.MountPath(1)}, t.TempDir()+"/link", make(chan error, 1)
+	testStatAfterOneInAnotherNamespace(t, d, func(dir *os.File) string {
+		check(t, errors.Join(os.Symlink(reopen(dir), link), os.Symlink(dir.Name(), link+".new"), cluster.Pause(secondMount)))
+		// The kernel has followed the link by then.
+		time.AfterFunc(50*time.Millisecond, func() { changed <- errors.Join(os.Rename(link+".new", link), cluster.Resume(secondMount)) })
+		return link
+	})
+	check(t, <-changed)
+}
+
+func TestAMountThatCountsNoCallsAsksAtEveryStep(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(_ local.Node, cmd *exec.Cmd) {
+		cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"=false", "REALMFS_COUNT_CALLS=0")
+	}})
+	const depth = 20
+	d, path := dirs{cluster.MountPath(0), cluster.MountPath(1)}, strings.Repeat("/d", depth)
+	check(t, os.MkdirAll(d.b+path, 0o755))
+	for range 3 { // The first ones bring the leases.
+		if reads := shardReads(t, d.b, func() { check(t, unix.Stat(d.b+path, new(unix.Stat_t))) }); reads <= depth {
+			t.Errorf("a path of %d steps took %d reads", depth, reads)
+		}
+	}
+	testStatAfterOneInAnotherNamespace(t, d, reopen)
+}
+
+// testStatAfterOneInAnotherNamespace makes its last call by the path that way gives for the directory.
+func testStatAfterOneInAnotherNamespace(t *testing.T, d dirs, way func(*os.File) string) {
+	labtest.NeedTool(t, "unshare")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	buffer := make([]byte, 1<<20) // It is too large to move with the stack.
+	status := (*unix.Stat_t)(unsafe.Pointer(&buffer[unix.PathMax]))
+	stat := func(path string) {
+		copy(buffer, path+"\x00")
+		_, _, _ = unix.Syscall6(unix.SYS_NEWFSTATAT, 0, uintptr(unsafe.Pointer(&buffer[0])), uintptr(unsafe.Pointer(status)), 0, 0, 0)
+	}
+	check(t, os.Mkdir(d.a+"/covered", 0o755))
+	held := open(t, d.b+"/covered", unix.O_PATH)
+	other := exec.Command("unshare", "-m", "sh", "-c", `mount -t tmpfs cover "$0" && echo && cat`, d.b+"/covered")
+	orders, _ := other.StdinPipe()
+	said, _ := other.StdoutPipe()
+	check(t, other.Start())
+	defer func() { _, _ = orders.Close(), other.Wait() }()
+	_, err := said.Read(make([]byte, 1))
+	check(t, err)
+	for range 10 { // A shard gives the lease to one who keeps asking.
+		stat(fmt.Sprint("/proc/", other.Process.Pid, "/root", d.b, "/covered"))
+	}
+	check(t, os.Chmod(d.a+"/covered", 0o700))
+	if stat(way(held)); status.Mode&0o777 != 0o700 {
+		t.Errorf("after a chmod, it has mode %o", status.Mode)
 	}
 }

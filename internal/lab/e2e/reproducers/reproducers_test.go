@@ -22,17 +22,7 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 
 // certain lists the bugs that show however busy the machine is. The other
 // scripts judge time, or depend on who wins a race.
-var certain = []string{
-	"client-pinned-task-cannot-copy-acls",
-	"retried-frame-directory-mixes-a-whole-take",
-	"frame-that-is-put-back-is-mixed",
-	"denoised-first-take-is-mixed",
-	"sync-after-a-rollback-leaves-its-copy-mixed",
-	"renamed-frames-hide-half-a-take",
-	"first-take-with-a-test-frame-and-a-crash-is-mixed",
-	"closed-forerunner-with-subdirectories-refuses-shots",
-	"user-whole-second-take-stays-mixed",
-}
+var certain = []string{}
 
 func TestReproducers(t *testing.T) {
 	labtest.NeedFUSE(t)

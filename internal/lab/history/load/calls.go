@@ -105,6 +105,17 @@ func (c *client) scan(dir, as string, into map[string]history.Entry) error {
 	return nil
 }
 
+// scanWithin is scan, but walks the path to dir once, and not twice for each file.
+// The steps to a snapshot pass through live directories, and cost as much as all the rest.
+func (c *client) scanWithin(dir, as string, into map[string]history.Entry) error {
+	top, err := open(c.root, dir, unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", dir, err)
+	}
+	defer unix.Close(top)
+	return (&client{root: top}).scan(".", as, into)
+}
+
 func (c *client) scanEntry(name, as string, into map[string]history.Entry) error {
 	stat, err := c.stat(name)
 	if err != nil {

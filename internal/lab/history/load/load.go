@@ -68,7 +68,7 @@ type Config struct {
 	Light bool
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
 	RenderNode string
-	// Readers is how many snapshots Audit reads at once, if more than one.
+	// Readers is how many trees Audit reads at once on all mounts together, if more than one.
 	Readers int
 	// StartPart starts a process that calls RunPart with this configuration and record, until ctx ends.
 	StartPart func(ctx context.Context, part Part) (wait func() error, err error)

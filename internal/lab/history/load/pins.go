@@ -21,7 +21,7 @@ func pinScenarios() []func(*scenario) {
 	return []func(*scenario){pinBesidePublishes, pinDeletedSnapshot}
 }
 
-// task is a shell under "realmfs pin". It prints its process id, and waits for the end of its input.
+// task is a shell under "realmfs pin". It prints its process id as /proc has it, and waits for the end of its input.
 type task struct {
 	*scenario
 	view  place // The area, as the task sees it.
@@ -44,7 +44,7 @@ func (t step) pin(script string) *task {
 			return err
 		}
 		var words bytes.Buffer
-		cmd := exec.Command("/proc/self/exe", "pin", dir+"/"+t.e.Path, "--live", dir+"/out", "--", "sh", "-c", "echo $$; read _; "+script, dir)
+		cmd := exec.Command("/proc/self/exe", "pin", dir+"/"+t.e.Path, "--live", dir+"/out", "--", "sh", "-c", "read pid _ </proc/self/stat; echo $pid; read _; "+script, dir)
 		cmd.Args[0], cmd.Dir, cmd.Stderr = "realmfs", "/", &words
 		input, inputErr := cmd.StdinPipe()
 		output, outputErr := cmd.StdoutPipe()

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/history"
@@ -35,9 +34,11 @@ func (c *client) snapshot(dir string) (snapshot, bool) {
 	return s, c.change(&history.Event{Kind: history.Snapshot, Path: dir, Name: s.name}, func() error { return c.mkdir(s.path()) })
 }
 
-func (c *client) review(s snapshot) {
+func (c *client) review(s snapshot) { c.reviewWith(c.scan, s) }
+
+func (c *client) reviewWith(scan func(dir, as string, into map[string]history.Entry) error, s snapshot) {
 	e := &history.Event{Kind: history.Review, Path: s.as, Name: plainName(s.name), Entries: map[string]history.Entry{}}
-	c.observe(e, func() error { return c.scan(s.path(), s.as, e.Entries) })
+	c.observe(e, func() error { return scan(s.path(), s.as, e.Entries) })
 }
 
 // delete reports whether the snapshot is gone.
@@ -193,43 +194,6 @@ func retire(ctx context.Context, c *client, _ *rand.Rand) {
 	}) {
 		c.load.remains.add(writer, time.Second)
 	}
-}
-
-// Audit records the live tree and every snapshot of a shared directory, as each
-// mount sees them, and ends the loads' schedules. All loads must have stopped.
-func Audit(ctx context.Context, config Config) error {
-	for _, m := range newLoad(config).mounts {
-		c := m.attach(ctx)
-		if c == nil {
-			return fmt.Errorf("%s does not hold the load's tree: %w", m.Dir, ctx.Err())
-		}
-		e := &history.Event{Kind: history.Audit, Path: ".", Entries: map[string]history.Entry{}}
-		c.observe(e, func() error { return c.scan(".", ".", e.Entries) })
-		var readers errgroup.Group
-		readers.SetLimit(max(1, config.Readers))
-		for _, dir := range history.Dirs() {
-			for _, s := range c.list(dir) {
-				if s.name == plainName(s.name) {
-					readers.Go(func() error { c.review(s); return nil })
-				}
-			}
-		}
-		_ = readers.Wait() // Their errors are in the record.
-		stages, err := c.readDir(history.StagesDir)
-		for _, name := range stages {
-			c.inspect(history.Owner(name))
-		}
-		if err == nil && m.index == 0 {
-			err = errors.Join(c.auditReels(ctx), c.auditQuotas(ctx))
-		}
-		if err == nil && m.index == 0 && config.Features {
-			err = c.auditSizes()
-		}
-		if m.detach(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Clear deletes every file and snapshot in a tree, if it is a load's.

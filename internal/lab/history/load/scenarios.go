@@ -147,7 +147,7 @@ func renderTwoTakes(s *scenario) {
 		})
 	}
 	if render(1, frames); s.random.IntN(2) == 0 {
-		review("first", "V1", "safe")
+		review("first", "V1", "complete")
 	}
 	render(2, 1+s.random.IntN(frames-1))
 	review("second", "V9", "mixed")

@@ -33,6 +33,7 @@ type options struct {
 	from, count    uint64
 	jobs           int
 	test           string
+	build, binary  string
 	twice, verbose bool
 }
 
@@ -41,9 +42,11 @@ func main() {
 	flag.Uint64Var(&o.from, "from", 1, "the first seed")
 	flag.Uint64Var(&o.count, "count", 1, "how many seeds")
 	flag.IntVar(&o.jobs, "jobs", runtime.GOMAXPROCS(0), "how many to run at once")
-	flag.StringVar(&o.test, "test", "TestFaults", "TestFaults, TestModel, TestRelay, TestRestores, TestGrowth, TestStandIns, TestQuotas, TestLeases, TestLeasesWithoutTerms, TestOwnChanges, TestLanes, TestHoles, TestHolesUnderFaults, TestIndexElsewhere, TestRecoveries, TestBackups, TestCoding, TestCodedBackups, TestCodedRecoveries, TestStoreChanges, TestAbsences or TestNearlyFullStores")
+	flag.StringVar(&o.test, "test", "TestFaults", "TestFaults, TestModel, TestRelay, TestRestores, TestGrowth, TestStandIns, TestQuotas, TestLeases, TestLeasesWithoutTerms, TestOwnChanges, TestLanes, TestLargeScale, TestHoles, TestHolesUnderFaults, TestIndexElsewhere, TestRecoveries, TestBackups, TestCoding, TestCodedBackups, TestCodedRecoveries, TestStoreChanges, TestAbsences or TestNearlyFullStores")
 	flag.BoolVar(&o.twice, "twice", false, "run each seed twice, and fail unless the traces are the same")
 	flag.BoolVar(&o.verbose, "v", false, "print each run's operations, faults and server logs")
+	flag.StringVar(&o.build, "build", "", "only build the seeded simulation, into this `FILE`")
+	flag.StringVar(&o.binary, "binary", "", "run the `FILE` that -build made, and build nothing")
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "seeds:", err)
@@ -59,9 +62,14 @@ func run(o options) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	binary, err := build(ctx, dir)
-	if err != nil {
-		return err
+	if o.build != "" {
+		return build(ctx, dir, o.build)
+	}
+	if o.binary == "" {
+		o.binary = filepath.Join(dir, "sim.test")
+		if err := build(ctx, dir, o.binary); err != nil {
+			return err
+		}
 	}
 
 	start, all := time.Now(), tally{counts: map[string]int{}}
@@ -69,7 +77,7 @@ func run(o options) error {
 	jobs.SetLimit(max(o.jobs, 1))
 	for seed := o.from; seed < o.from+o.count && ctx.Err() == nil; seed++ {
 		jobs.Go(func() error {
-			output, err := o.check(ctx, binary, seed)
+			output, err := o.check(ctx, seed)
 			if ctx.Err() == nil {
 				all.add(o, seed, output, err)
 			}
@@ -88,18 +96,17 @@ func run(o options) error {
 	return interrupted
 }
 
-func build(ctx context.Context, dir string) (binary string, err error) {
+func build(ctx context.Context, dir, binary string) error {
 	overlay, err := writeOverlay(dir)
 	if err != nil {
-		return "", err
+		return err
 	}
-	binary = filepath.Join(dir, "sim.test")
 	command := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, simPackage)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building the simulation: %w\n%s", err, output)
+		return fmt.Errorf("building the simulation: %w\n%s", err, output)
 	}
-	return binary, nil
+	return nil
 }
 
 var (
@@ -110,12 +117,12 @@ var (
 
 // check runs one seed. The second of two runs collects garbage much more often,
 // so that equal traces don't come from equal luck.
-func (o options) check(ctx context.Context, binary string, seed uint64) (string, error) {
-	output, err := o.once(ctx, binary, seed, "GOGC=400")
+func (o options) check(ctx context.Context, seed uint64) (string, error) {
+	output, err := o.once(ctx, seed, "GOGC=400")
 	if err != nil || !o.twice {
 		return output, err
 	}
-	again, err := o.once(ctx, binary, seed, "GOGC=40")
+	again, err := o.once(ctx, seed, "GOGC=40")
 	if first, second := traceLine.FindString(output), traceLine.FindString(again); err == nil && first != second {
 		err = fmt.Errorf("the runs differ: %q, then %q", first, second)
 	}
@@ -123,8 +130,8 @@ func (o options) check(ctx context.Context, binary string, seed uint64) (string,
 }
 
 // once always asks for the log, since logging takes locks and so changes the schedule.
-func (o options) once(ctx context.Context, binary string, seed uint64, collector string) (string, error) {
-	command := exec.CommandContext(ctx, binary, "-test.run=^"+o.test+"$", "-test.timeout=1m", "-seeded", "-log")
+func (o options) once(ctx context.Context, seed uint64, collector string) (string, error) {
+	command := exec.CommandContext(ctx, o.binary, "-test.run=^"+o.test+"$", "-test.timeout=1m", "-seeded", "-log")
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", collector, fmt.Sprint("REALMFS_SEED=", seed))
 	output, err := command.CombinedOutput()
 	if err == nil && !traceLine.Match(output) {

@@ -37,6 +37,8 @@ type Fate struct {
 	HoldRequest, HoldReply <-chan struct{}
 	// Message, unless it is nil, is delivered in place of the request's own.
 	Message []byte
+	// Replied, unless it is nil, sees the reply as that leaves its server, and may change it.
+	Replied func(*wire.Reply)
 }
 
 // Hook sees each call as it is made, in the caller's goroutine. It may keep the
@@ -173,6 +175,9 @@ func (node *Node) exchange(caller context.Context, call Call, fate Fate, gone <-
 	cancel()
 	if err == nil && !n.leave(server) {
 		err = n.absence(server)
+	}
+	if err == nil && fate.Replied != nil {
+		fate.Replied(&reply)
 	}
 	if fate.DropReply || !n.squeeze(caller, call, call.To, call.From, len(reply.Message)+len(reply.Bulk)) || !n.pass(fate.HoldReply) || !n.travel(call.To, call.From) {
 		return outcome{err: errSilence}

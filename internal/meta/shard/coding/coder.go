@@ -45,7 +45,6 @@ type State struct {
 	Cluster     *placement.Map
 	Index       uint64 // Of the last command.
 	Serving     bool   // False during a recovery.
-	Describes   bool   // The format level allows descriptions of stripes.
 	Committable func(*pb.Version) bool
 }
 
@@ -179,13 +178,12 @@ type causes struct {
 	stripes, live, dead int64
 	backups             realm.Position // The sum of their cuts.
 	full                bool           // No replica group has room, or a write has lately found none.
-	describes           bool
 }
 
 func (c *Coder) causesLocked(s State) causes {
 	totals := s.StripeTotals()
 	found := causes{policy: s.Cluster.Coding.Changed, givenUp: s.Losses(), stripes: totals.Stripes, live: totals.LiveBytes, dead: totals.DeadBytes}
-	found.width, found.describes = s.Cluster.CodeWidth(), s.Describes
+	found.width = s.Cluster.CodeWidth()
 	refused := time.Since(c.refused) < fullFor || c.refused.After(c.done.began)
 	found.full = refused || !slices.ContainsFunc(s.Cluster.Groups, s.Cluster.HasRoom)
 	for _, cut := range s.Backups() {

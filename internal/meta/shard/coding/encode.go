@@ -106,7 +106,7 @@ func (p *pass) newStripe(set placement.Set, entries []*pb.Stripe_Entry) *pb.Stri
 	p.noteUse(set.ID())
 	return &pb.Stripe{
 		Id: p.newID(), Shard: uint32(p.id), Set: set.ID(), Rotation: rand.Uint32N(uint32(len(set))),
-		DataColumns: uint32(p.width.Data), ParityColumns: uint32(p.width.Parity), Entries: entries, Described: p.causes.describes,
+		DataColumns: uint32(p.width.Data), ParityColumns: uint32(p.width.Parity), Entries: entries, Described: true,
 	}
 }
 

@@ -104,7 +104,7 @@ func (p *pass) surveyStripes(ctx context.Context) *stripeSurvey {
 		if s.sets[w.set] = true; !w.kept {
 			s.add(w)
 		}
-		if w.bare && p.causes.describes {
+		if w.bare {
 			p.propose(ctx, &pb.StripeCommand{What: &pb.StripeCommand_Describe{Describe: w.id}})
 		}
 	}

@@ -22,6 +22,7 @@ import (
 type View interface {
 	// Entry returns nil if the directory has no such name.
 	Entry(place *pb.Place) (*pb.Entry, error)
+	// Inode returns what the caller must not change.
 	Inode(ino realm.Ino) (*pb.Inode, error)
 }
 
@@ -122,7 +123,7 @@ func (p *Plan) changes(all *pb.Changes) {
 func (p *Plan) setEntry(place *pb.Place, was, to *pb.Entry) {
 	part := p.part(realm.Ino(place.Dir).Shard())
 	part.Entries = append(part.Entries, &pb.Part_EntryEdit{
-		Dir: place.Dir, Was: was.GetIno(), Entry: &pb.Entry{Name: place.Name, Ino: to.GetIno(), Type: to.GetType()},
+		Dir: place.Dir, Was: was.GetIno(), Entry: &pb.Entry{Name: place.Name, Ino: to.GetIno(), Type: to.GetType(), Tag: to.GetTag()},
 	})
 }
 
@@ -251,7 +252,7 @@ func (p *Plan) link(op *pb.Link, view View) error {
 	if err != nil {
 		return err
 	}
-	p.setEntry(op.Place, nil, &pb.Entry{Ino: op.Ino, Type: inode.Mode & syscall.S_IFMT})
+	p.setEntry(op.Place, nil, &pb.Entry{Ino: op.Ino, Type: inode.Mode & syscall.S_IFMT, Tag: inode.Tag})
 	p.relink(op.Ino, nil, op.Place)
 	return nil
 }

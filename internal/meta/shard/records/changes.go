@@ -3,7 +3,6 @@ package records
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -107,10 +106,7 @@ func (t subtree) holds(inode *pb.Inode) bool {
 // a directory has moved there or a hard link leads there.
 func (t subtree) heirs(top realm.Ino, until realm.Position) (heirs []realm.Position) {
 	roots := []realm.Ino{top}
-	for _, sequence := range slices.Sorted(maps.Keys(t.filed)) {
-		if sequence < t.at || sequence >= until {
-			continue
-		}
+	for sequence := range t.filling(t.at, until) {
 		holds := func(root realm.Ino) bool {
 			return t.DirHolder(root, realm.Span{Born: sequence - 1, Died: sequence}) != 0
 		}

@@ -36,7 +36,7 @@ func (r Reader) Exclusive(request *pb.ExclusiveRequest, orphans kv.Key, budget i
 	t := &tally{r, &pb.ExclusiveReply{}, request.Snapshots, request.Together, realm.Ino(request.Below), subtrees, wire.FiguresOf(request), budget}
 	t.Bytes = make([]uint64, len(t.figures))
 	if t.below != 0 { // After a move, a record of its tree may be filed under any snapshot.
-		for sequence := range t.filed {
+		for sequence := range t.filling(0, realm.Forever) {
 			t.wanted = append(t.wanted, uint64(sequence))
 		}
 	}
@@ -58,7 +58,7 @@ func (t *tally) addFiled(resume kv.Key) kv.Key {
 	start := t.prefix.Byte(filedKeys).Bytes(resume)
 	for _, file := range slices.Compact(files) {
 		objects := t.filedKeys(file).Byte(byte(objectKind) - oldShift)
-		if t.filed[file] == 0 || bytes.Compare(start, objects.End()) >= 0 {
+		if bytes.Compare(start, objects.End()) >= 0 || kv.GetUint(t.state, t.prefix.Byte(countKeys).Uint(uint64(file))) == 0 {
 			continue
 		}
 		if bytes.Compare(start, objects) < 0 {

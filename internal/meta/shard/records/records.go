@@ -100,8 +100,12 @@ type Records struct {
 	unchanged map[realm.Ino]realm.Position // See unchanged.go.
 	backups   []*backup                    // Ascending. Expired ones stay until they are trimmed.
 
-	recent recent
-	kept   int // Old versions made since Load.
+	frozenTop realm.Ino // See FreezeTree.
+
+	amended amendments
+	young   young
+	recent  recent
+	kept    int // Old versions made since Load.
 
 	relabelled map[uint64]uint64 // See Relabelled.
 
@@ -125,11 +129,27 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	for key, value := range kv.Under(state, prefix.Byte(countKeys)) {
 		r.filed[realm.Position(key.LastUint())] = kv.Key(value).UintAt(0)
 	}
-	for key := range kv.Under(state, prefix.Byte(deletedKeys)) {
-		r.deleted = append(r.deleted, realm.Position(key.LastUint()))
-	}
+	r.loadDeleted(state)
 	r.loadBackups(state)
 	return r
+}
+
+func (r *Records) loadDeleted(state pebble.Reader) {
+	for key := range kv.Under(state, r.prefix.Byte(deletedKeys)) {
+		r.deleted = append(r.deleted, realm.Position(key.LastUint()))
+	}
+}
+
+// filling yields the snapshots in [first, end) under which something is filed, deleted ones included. It is not for a Writer.
+func (r Reader) filling(first, end realm.Position) iter.Seq[realm.Position] {
+	return func(yield func(realm.Position) bool) {
+		counts := r.prefix.Byte(countKeys)
+		for key := range kv.Range(r.state, counts.Uint(uint64(first)), counts.Uint(uint64(end))) {
+			if !yield(realm.Position(key.LastUint())) {
+				return
+			}
+		}
+	}
 }
 
 // snapshotName belongs to one live snapshot at most.
@@ -167,7 +187,16 @@ func (r *Records) Old() (all, untrimmed uint64) {
 // id names a record among those of its kind.
 func idOf(ino realm.Ino) kv.Key { return kv.Key(nil).Uint(uint64(ino)) }
 
-func (r *Records) liveKey(k kind, id kv.Key) kv.Key { return r.prefix.Byte(byte(k)).Bytes(id) }
+func (r *Records) liveKey(k kind, id kv.Key) kv.Key {
+	return r.appendLiveKey(make(kv.Key, 0, len(r.prefix)+1+len(id)), k, id)
+}
+
+// usualKey is room on the stack for most keys.
+const usualKey = 96
+
+func (r *Records) appendLiveKey(room kv.Key, k kind, id kv.Key) kv.Key {
+	return append(append(append(room, r.prefix...), byte(k)), id...)
+}
 
 // oldKeys is the prefix of the old versions of all records whose ids start so.
 func (r *Records) oldKeys(k kind, id kv.Key) kv.Key {
@@ -201,8 +230,9 @@ func decode[M any](v value) *M {
 type Reader struct {
 	*Records
 	state  pebble.Reader
-	work   *int // Only in a Writer. See Work.
-	climbs *int // See CountingClimbs.
+	work   *int    // Only in a Writer. See Work.
+	peeked *peeked // Likewise.
+	climbs *int    // See CountingClimbs.
 	// Level is the format level by whose rules a Writer's command is applied.
 	Level level.Level
 }
@@ -213,9 +243,12 @@ func (r *Records) Read(state pebble.Reader) Reader {
 }
 
 func (r Reader) live(k kind, id kv.Key) value {
-	key := r.liveKey(k, id)
-	v, known := r.recent.get(key)
+	if k == entryKind && r.young.lacks(realm.Ino(id.UintAt(0)), id[8:]) {
+		return nil
+	}
+	v, known := r.recent.get(r.appendLiveKey(make(kv.Key, 0, usualKey), k, id))
 	if !known {
+		key := r.liveKey(k, id)
 		kv.Read(r.state, key, func(stored []byte) { v = bytes.Clone(stored) })
 		if r.work != nil {
 			r.recent.set(key, v)

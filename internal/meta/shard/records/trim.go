@@ -31,6 +31,7 @@ func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 // StoreSnapshot leaves a snapshot for the next Load to find.
 func (w *Writer) StoreSnapshot(snapshot *pb.Snapshot) {
 	kv.Put(w.batch, w.prefix.Byte(snapshotKeys).Uint(snapshot.Sequence), snapshot)
+	w.amended.add(realm.Position(snapshot.Sequence))
 }
 
 // AmendSnapshot replaces the description of a live snapshot.
@@ -54,6 +55,7 @@ func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 	w.countReservation(w.snapshots[sequence], -1)
 	delete(w.snapshots, sequence)
 	kv.Delete(w.batch, w.prefix.Byte(snapshotKeys).Uint(uint64(sequence)))
+	w.amended.add(sequence)
 	w.found = searches{}
 	if w.filed[sequence] > 0 {
 		w.awaitTrim(sequence)

@@ -22,7 +22,7 @@ type Writer struct {
 	// Released collects the data versions that have lost their last name. A later step
 	// of the same command may name one again.
 	Released []*pb.Version
-	// Watch, if set, sees each inode before it is stored, with its last state or nil.
+	// Watch, if set, sees each inode before it is stored, with its last state or nil. It changes neither.
 	Watch func(was, now *pb.Inode)
 
 	leaving        []*pb.Version // See leaveStripes.
@@ -34,7 +34,7 @@ type Writer struct {
 
 // Write returns a writer to a batch that agrees with r.
 func (r *Records) Write(batch *kv.State, now realm.Position) *Writer {
-	return &Writer{Reader: Reader{Records: r, state: batch, work: new(int), Level: level.Highest}, batch: batch, Now: now}
+	return &Writer{Reader: Reader{Records: r, state: batch, work: new(int), peeked: &peeked{}, Level: level.Highest}, batch: batch, Now: now}
 }
 
 // Finish writes what the command's changes add up to.
@@ -53,9 +53,8 @@ func (w *Writer) Finish() {
 }
 
 func (w *Writer) put(k kind, id kv.Key, message proto.Message) {
-	key, v := w.liveKey(k, id), kv.Encode(kv.Key(nil).Uint(uint64(w.Now)), w.batch.Strip(message))
-	kv.Set(w.batch, key, v)
-	w.recent.set(key, v)
+	key := w.appendLiveKey(make(kv.Key, 0, usualKey), k, id)
+	w.recent.set(key, kv.PutAfter(w.batch, key, kv.Key(nil).Uint(uint64(w.Now)), message))
 }
 
 func (w *Writer) remove(k kind, id kv.Key) {
@@ -119,7 +118,7 @@ func (w *Writer) Put(inode *pb.Inode) {
 	if w.Watch != nil && inode.Revision == 0 {
 		w.Watch(nil, inode)
 	} else if w.Watch != nil {
-		w.Watch(w.Inode(realm.Ino(inode.Ino), realm.Live), inode)
+		w.Watch(w.Peek(realm.Ino(inode.Ino), realm.Live), inode)
 	}
 	inode.Revision++
 	w.put(inodeKind, idOf(realm.Ino(inode.Ino)), inode)
@@ -142,7 +141,12 @@ func (w *Writer) SetEntry(dir realm.Ino, entry *pb.Entry) {
 	if entry.Type == 0 {
 		w.remove(entryKind, id)
 	} else {
-		w.put(entryKind, id, &pb.Entry{Ino: entry.Ino, Type: entry.Type})
+		stored := &pb.Entry{Ino: entry.Ino, Type: entry.Type}
+		if w.Level >= level.Four {
+			stored.Tag = entry.Tag
+		}
+		w.put(entryKind, id, stored)
+		w.young.add(dir, entry.Name)
 		if w.DirHolder(dir, realm.Span{Died: w.Now}) != 0 {
 			kv.Set(w.batch, w.addedKey(id, w.Now), nil)
 		}
@@ -163,6 +167,19 @@ func (w *Writer) Move(move *pb.Decision_Move) {
 	}
 	delete(w.links, realm.Ino(move.Dir))
 	w.found.chains = nil
+}
+
+// PlaceNew is Move for a directory whose number was first used at this position, so that no record can be of it or in it.
+func (w *Writer) PlaceNew(move *pb.Decision_Move) {
+	if w.Level > level.Disk5 {
+		w.count(seekWeight) // As Move does, since the count decides where a command ends.
+	}
+	w.put(linkKind, idOf(realm.Ino(move.Dir)), &pb.TreeLink{Parent: move.Parent, Name: move.Name})
+	delete(w.links, realm.Ino(move.Dir))
+	w.found.chains = nil
+	if dir := realm.Ino(move.Dir); dir.Shard() == w.shard {
+		w.young.keep(dir, nameSet{})
+	}
 }
 
 // hasOldLinks is true of a directory that was removed from a snapshot's tree, and that a recovery now puts back.

@@ -50,10 +50,6 @@ type Job struct {
 	Commit func(context.Context, *pb.Mend) error
 	// Find returns the inode that has a name, or 0.
 	Find func(ctx context.Context, dir uint64, name []byte) (uint64, error)
-	// MayKeepRemains says what to wait for, if a shard might serve its older records as a part of remains.
-	MayKeepRemains func() error
-	// Undoable says that the shards can list what a recovery takes away (see returned.go).
-	Undoable bool
 }
 
 // Run returns once all changes are committed in the timeline.
@@ -85,11 +81,6 @@ func (j *Job) mend(ctx context.Context, doubts *tally) error {
 		return err
 	}
 	staying := j.stayingSnapshots(held)
-	if slices.ContainsFunc(staying, func(snapshot *pb.Snapshot) bool { return snapshot.RemainsSince != 0 && snapshot.RescueOf == 0 }) {
-		if err := j.MayKeepRemains(); err != nil {
-			return err
-		}
-	}
 	for _, snapshot := range staying {
 		stays := plan.placed[snapshot.Dir] || !doubts.inDoubt(snapshot.Dir) && j.Timeline.Dir(snapshot.Dir) != nil
 		if !stays && snapshot.Hidden == nil { // A pin may outlive its directory.
@@ -109,7 +100,7 @@ func (j *Job) mend(ctx context.Context, doubts *tally) error {
 		}
 	}
 	for _, edit := range plan.edits {
-		edit.Shard.Undoable = j.Undoable
+		edit.Shard.Undoable = true
 		if err := j.Commit(ctx, edit); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -75,7 +76,7 @@ func (p *plan) walk(top uint64) {
 		dir := queue[0]
 		for _, entry := range p.entries[dir] {
 			switch inode := p.inodes[entry.Ino]; {
-			case inode == nil || p.placed[entry.Ino]:
+			case inode == nil || p.placed[entry.Ino] || wire.TagsDiffer(entry.Tag, inode.Tag):
 				p.removeName(dir, entry).RemovedNames++
 			case realm.Ino(entry.Ino).IsDir():
 				p.place(inode, dir, entry.Name)

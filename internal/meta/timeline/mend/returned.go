@@ -16,9 +16,6 @@ import (
 
 // taken returns what all shards list of one kind. An entry without a name stands for a link.
 func (j *Job) taken(ctx context.Context, kind pb.SurveyRequest_Kind) (halves []*pb.Part_EntryEdit, _ error) {
-	if !j.Undoable {
-		return nil, nil
-	}
 	for shard := range j.shards {
 		if err := j.survey(ctx, shard, kind, func(page *pb.SurveyReply) { halves = append(halves, page.Entries...) }); err != nil {
 			return nil, err

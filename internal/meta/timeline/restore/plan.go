@@ -10,12 +10,16 @@ import (
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // outside stands, as an edge's directory, for that of a target which is one name.
 // That directory is not itself restored.
 const outside = 0
+
+// GradualFrom is from how many edits a switch should be gradual. That takes two more round trips and one more event.
+const GradualFrom = 2 * wire.SwitchEdits
 
 // phase orders a shard's edits in the switch. Names are cleared before they are
 // given, and links made before others go, or a file would be taken for an orphan.
@@ -39,12 +43,14 @@ type plan struct {
 	copies  map[uint64]uint64 // By original.
 	counts  map[realm.Shard]uint64
 	reached map[reach]bool
-	// displaced has, by path, the files that lose their names. It is nil for a clone, and below level 3.
+	// displaced has, by path, the files that lose their names. It is nil for a clone.
 	displaced map[string]uint64
 
-	edits   [phases][]shardEdit
-	moves   []move
-	removed []move
+	edits        [phases][]shardEdit
+	moves        []move
+	removed      []move
+	mayBeGradual bool
+	gradualFrom  int
 
 	forerunners []*pb.Forerunner // Of a clone's top.
 }
@@ -188,7 +194,7 @@ func (p *plan) switchOver(ctx context.Context) (err error) {
 	if err := p.out.recallFor(ctx, edits); err != nil {
 		return err
 	}
-	if err := p.out.flush(ctx, pb.Restore_SWITCHING); err != nil {
+	if err := p.out.beginSwitch(ctx, p.mayBeGradual && len(edits) >= p.gradualFrom); err != nil {
 		return err
 	}
 	slices.SortStableFunc(p.moves, func(a, b move) int { return cmp.Compare(a.level, b.level) })
@@ -213,5 +219,5 @@ func (p *plan) switchOver(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return p.out.flush(ctx, pb.Restore_OVER)
+	return p.out.endSwitch(ctx)
 }

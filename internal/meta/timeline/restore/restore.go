@@ -5,7 +5,8 @@
 //  2. Building: whatever must come back is made anew, out of sight, as inodes that
 //     name the old data versions. Nothing that exists is ever rewritten in place.
 //  3. Switching: readers and snapshots of the target wait, while directories are
-//     moved and names are changed.
+//     moved and names are changed. If those are many, the switch is gradual: readers get
+//     the state before it, and wait only for the last step (see shard/gradual.go).
 //  4. One more entry lets them in.
 //
 // A restore can be refused or aborted only while it is building. Its copies, which an
@@ -38,10 +39,10 @@ type Timeline interface {
 	// TakeUndo takes a rollback's undo snapshot, unless it has been taken, and returns it.
 	TakeUndo(ctx context.Context, restore uint64) (*pb.Snapshot, error)
 	Position() uint64
-	// KeepsLocks reports whether the format's level lets a copy share a file's locks.
-	KeepsLocks() bool
 	// Shards returns those that may hold something below a directory.
 	Shards(dir uint64) []uint32
+	// GradualShards returns those that may show the state before a restore, if that is in a gradual switch.
+	GradualShards(restore uint64) []uint32
 	HasSnapshots(dir uint64) bool
 	// Depth is how many ancestors a directory has now.
 	Depth(dir uint64) int
@@ -54,10 +55,10 @@ type refused struct{ syscall.Errno }
 
 // Run takes a restore to its end, from wherever it has got to. It counts the names
 // that it deals with. After an error it may be run again.
-func Run(ctx context.Context, router *wire.Router, timeline Timeline, job *pb.Restore, names *atomic.Uint64) error {
+func Run(ctx context.Context, router *wire.Router, timeline Timeline, job *pb.Restore, names *atomic.Uint64, gradualFrom int) error {
 	p := &plan{
 		job: job, names: names, out: newSender(router, timeline, job.Number), depth: timeline.Depth(job.Target.Dir),
-		copies: map[uint64]uint64{}, counts: map[realm.Shard]uint64{}, reached: map[reach]bool{},
+		copies: map[uint64]uint64{}, counts: map[realm.Shard]uint64{}, reached: map[reach]bool{}, gradualFrom: gradualFrom,
 	}
 	build := p.clone
 	if job.Undo != nil {
@@ -211,9 +212,7 @@ func (p *plan) rollBack(ctx context.Context) error {
 		plan: p, Comparison: difference, spared: spared, present: map[uint64]bool{}, leaving: map[uint64]uint64{},
 		links: map[uint64]int{}, linked: map[uint64]bool{},
 	}
-	if p.out.timeline.KeepsLocks() {
-		p.displaced = map[string]uint64{}
-	}
+	p.displaced = map[string]uint64{}
 	return r.run(ctx)
 }
 
@@ -238,6 +237,8 @@ func (r *rollback) run(ctx context.Context) error {
 			return refused{syscall.EMLINK}
 		}
 	}
+	// A name outside would show its file's new count of links early. So would the directory of a target that is one name.
+	r.mayBeGradual = len(r.linked) == 0 && len(r.job.Target.Name) == 0
 	return r.out.markLinked(ctx, slices.Sorted(maps.Keys(r.linked)))
 }
 
@@ -303,9 +304,7 @@ func (r *rollback) takeAway(ctx context.Context, e compare.Edge) error {
 	r.names.Add(1)
 	r.later(clearing, e.Dir, r.name(r.placed(e), 0))
 	if !e.IsDir() {
-		if r.present[e.Ino] = true; r.displaced != nil {
-			r.displaced[e.Path] = e.Ino
-		}
+		r.present[e.Ino], r.displaced[e.Path] = true, e.Ino
 		r.unlink(e)
 		return r.noteLink(ctx, e, -1)
 	}

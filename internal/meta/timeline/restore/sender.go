@@ -103,6 +103,41 @@ func (s *sender) flush(ctx context.Context, stage pb.Restore_Stage) error {
 	return s.flushTree(ctx)
 }
 
+// beginSwitch returns once the shards of a gradual switch have set aside the state before it.
+func (s *sender) beginSwitch(ctx context.Context, gradual bool) error {
+	s.tree.Gradual = gradual
+	if err := s.flush(ctx, pb.Restore_SWITCHING); err != nil {
+		return err
+	}
+	return s.awaitShards(ctx, s.timeline.GradualShards(s.restore))
+}
+
+// endSwitch lets no shard show the state after the switch while another may still show the one before.
+func (s *sender) endSwitch(ctx context.Context) error {
+	if shards := s.timeline.GradualShards(s.restore); len(shards) > 0 {
+		if err := s.timeline.Step(ctx, &pb.RestoreStep{Restore: s.restore, Closing: true}); err != nil {
+			return err
+		}
+		if err := s.awaitShards(ctx, shards); err != nil {
+			return err
+		}
+	}
+	return s.flush(ctx, pb.Restore_OVER)
+}
+
+// awaitShards returns once they have applied every step so far. It asks for recalls that are over already.
+func (s *sender) awaitShards(ctx context.Context, shards []uint32) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, id := range shards {
+		calls.Go(func() error {
+			shard := realm.Shard(id)
+			_, err := wire.RecallAhead.Ask(ctx, s.router, shard, &pb.EditsRequest{Header: s.header(shard), Restore: s.restore})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
 // counts returns the lengths of the shards' lists, which must have been flushed.
 func (s *sender) counts() *pb.EditCounts {
 	var counts []uint64

@@ -7,12 +7,14 @@ judged() {
   until [[ ${report-} && $(tr -d ' \n' <<<"$report") != *'"open":[['* ]]; do
     ((++tries < 300))
     mkdir "$1/.snap/look"
-    report=$(realmfs snapshot frames "$1" look --json 2>&1) || true
+    report=$(realmfs snapshot frames "$1" look ${since:+"$since"} --json 2>&1) || true
     rmdir "$1/.snap/look"
     sleep 0.1
   done
   [[ $report == *"\"verdict\": \"$2\""*"${3-}"* ]] || { echo "line ${BASH_LINENO[0]}: $1 is not $2: $report"; false; }
 }
+# retake makes the checks that follow give --since.
+retake() { since=--since=@$(date +%s.%N); }
 cd "$A"
 realmfs snapshot range . 1-2
 
@@ -20,28 +22,34 @@ realmfs snapshot range . 1-2
 anew() { for n; do rm -rf "each/000$n" && mkdir -p "each/000$n/left" && cp "$T/frame.png" "each/000$n/left/beauty.png"; done; }
 anew 2
 rm -r each/0002 # It was a test.
+retake
 anew 1 2
-judged each safe
+since= judged each mixed
+judged each complete
+retake
 rm -r each
 anew 1 2 1
 judged each mixed
 realmfs sync each copy
 judged copy mixed
+retake
 rm -r each
 anew 1
 mkdir each/0002
-head -c 20 "$T/frame.png" >each/0002/beauty.png
-anew 2 # A crashed task is tried again.
-judged each safe
-rm -r each
-anew 1 2 1 2
-judged each safe
+bash -c 'exec 3>"$0"; printf "\x89PNG" >&3; kill -9 $$' each/0002/beauty.png || true
+anew 2 # A killed task is tried again.
+judged each complete
+retake
+mv each/0001/left left.old
+anew 1 2
+judged each complete
 mv each/0002 0002.old
 anew 2
 judged each mixed
-rm -r each copy 0002.old
+rm -r each copy ./*.old
+retake
 anew 1 2
-realmfs snapshot create each first --when-complete --timeout 1m
+realmfs snapshot create each first "$since" --when-complete --timeout 1m
 anew 1
 for frame in each/*/left/beauty.png; do printf '\x89PNG' 1<>"$frame"; done
 judged each mixed
@@ -52,15 +60,19 @@ deliver() { cp "$T/frame.png" "$1/part" && mv "$1/part" "$2"; }
 for n in 1 2 3; do
   mkdir "over$n" "after$n"
   for shot in "over$n" "after$n"; do
+    since=
     deliver scratch11 "$shot/beauty.1.png"
     deliver scratch12 "$shot/beauty.2.png"
-    for step in 1:mixed 2:safe; do
+    judged "$shot" complete
+    retake
+    for step in 1:unfinished 2:complete 1:mixed; do
       [[ $shot == over* ]] || rm "$shot/beauty.${step%:*}.png"
       deliver "scratch$((n + 9))" "$shot/beauty.${step%:*}.png"
       judged "$shot" "${step#*:}"
     done
   done
 done
+since=
 
 # A directory with one pass less takes the place of the checked one, or of its parent.
 mkdir -p show/sq
@@ -75,24 +87,28 @@ mkdir remade && rmdir remade
 mv other swapped
 mv renumbered later
 rm -r later
+retake
 render {remade/render,renumbered}/beauty
 lost='depth.#.png: has been emptied since snapshot \"_whole_'
 for top in remade remade/render swapped; do judged $top unfinished "$lost"; done
-judged renumbered safe
+judged renumbered complete
+since=
 mv remade sq
 for top in sq sq/remade sq/remade/render; do judged $top unfinished "$lost"; done
 render {sq/remade/render,swapped}/depth
-for top in sq sq/remade/render swapped; do judged $top safe; done
+for top in sq sq/remade/render swapped; do judged $top mixed; done
 
 # A rollback brings a removed directory back with its past, and takes another away for good.
 rm -r undone
 realmfs snapshot rollback . whole --yes
-judged undone safe
+judged undone complete
 rm undone/depth.*
 judged undone unfinished "$lost"
 realmfs snapshot rollback . before --yes
+retake
 render undone/beauty
-judged undone safe
+judged undone complete
+since=
 
 # A staging directory is made anew for each shot. The snapshot's name is like that of a draft.
 render incoming/first kept/{beauty,depth}
@@ -100,7 +116,7 @@ realmfs snapshot create . draft-20270109143000123456789 --when-complete --timeou
 mkdir sh010 && mv incoming/* sh010 && rmdir incoming
 render incoming/second
 mv incoming sh020
-judged sh020 safe
+judged sh020 complete
 rm kept/depth.*
 judged kept unfinished 'has been emptied'
 
@@ -126,7 +142,7 @@ done
 # So it does when that leaves the path, and the loss goes along.
 rm -r shot
 render shot/{a,b,c/d}/beauty
-for top in shot/{a,b,c/d}; do approve $top lacking --ignore 'depth.*'; done
+for top in shot/{a,b,c/d}; do approve $top lacking --ignore 'depth.*' --mixed; done
 mv shot/a shot/final
 mv shot/c out
 mv shot renamed
@@ -136,7 +152,7 @@ for top in out/{final,b,d}; do
   fails 'has been emptied' realmfs snapshot frames $top lacking
   judged $top unfinished "$lost"
   render $top/depth
-  judged $top safe
+  judged $top mixed
 done
 
 # One snapshot has three forerunners of a directory. Each is compared.
@@ -152,15 +168,16 @@ judged third unfinished 'fog.#.png: has been emptied'
 # What was refused under a staging name stays so.
 mkdir delivered && mv stage/* delivered && rmdir stage
 render stage/late
-approve stage staged --ignore 'early.*'
+approve stage staged --ignore 'early.*' --mixed
 mv stage sh030
 fails 'has been emptied' realmfs snapshot frames sh030 staged
-judged sh030 safe
+judged sh030 complete
 
 # A directory keeps its name as it leaves a staging directory.
 render job/render/{beauty,depth}
 mkdir .snap/four
 mkdir sh040 sh050 && mv job/render sh040 && rmdir job
+retake
 render job/render/beauty
 mv job/render sh050
-judged sh050 safe
+judged sh050 complete

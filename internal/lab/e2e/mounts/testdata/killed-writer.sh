@@ -14,7 +14,7 @@ dies render.log 'os.kill(os.getpid(), 9)'
 dies sim.1.abc 'os.close(f); os.kill(os.getpid(), 9)'
 python3 -c "import os; os.open('sim.1.abc', os.O_RDWR); os.kill(os.getpid(), 9)" || true
 save sim.2.abc 'os.fork() or os.kill(os.getpid(), 9); os.wait()'
-fails '--trust PATTERN accepts it' realmfs snapshot create . doubted --when-complete
+fails '--trust PATTERN accepts it' realmfs snapshot create . doubted --when-complete --mixed
 await finished
 realmfs snapshot frames . finished --trust '*.abc' --mixed | grep -Fx 'Left out: render.log: no picture or cache.'
 
@@ -23,7 +23,7 @@ unfinished() {
   # A later close shows that word of this one has arrived.
   save sim.1.abc pass
   realmfs snapshot create "$B/shot" "other$((++n))" --when-complete --timeout 1m --trust '*.abc' --mixed --range 1
-  fails 'still being written 2' realmfs snapshot frames . "other$n" --trust '*.abc' --mixed
+  fails 'left unfinished by a writer that died or failed 2' realmfs snapshot frames . "other$n" --trust '*.abc' --mixed
 }
 for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 10]).start(); time.sleep(99)' \
   'os.fork() or (os.write(f, b"part"), os._exit(0)); os.wait(); os.kill(os.getpid(), 9)'; do
@@ -44,9 +44,10 @@ crash() { sh -c 'echo part; kill -9 $$' || true; }
 goes_on() { { crash; echo end; } >sim.2.abc; }
 reopened() { crash >sim.2.abc; echo end >>"$B/shot/sim.2.abc"; }
 patched() { crash >sim.2.abc; printf P 1<>sim.2.abc; }
+resized() { crash >sim.2.abc; truncate -s +0 sim.2.abc; truncate -s -1 sim.2.abc; }
 not_the_last() { { sh -c 'echo part; /bin/echo more; kill -9 $$' || true; } >sim.2.abc; }
 in_between() { { sh -c '/bin/echo part; kill -9 $$' || true; } >sim.2.abc; }
-for way in goes_on reopened patched not_the_last in_between; do
+for way in goes_on reopened patched resized not_the_last in_between; do
   echo "$way"
   "$way"
   unfinished

@@ -34,6 +34,22 @@ is 9 echo $status
 as 1001 "${pin[@]}" no-such-program 2>/dev/null || status=$?
 is 127 echo $status
 
+# Programs are told beforehand where they cannot write. A script needs no "#!", as under env.
+mkdir -m 777 -p "$A"/tools{,/cache,/out}
+printf '\xef\xbb\xbf#!/bin/sh\necho ran "$@"\n' >"$A/tools/marked"
+echo 'echo ran "$@"' >"$A/tools/bare"
+chmod +x "$A"/tools/{marked,bare}
+for user in 0 1001; do
+  tools=(as "$user" realmfs pin "$A/tools" --live "$A/tools/out" --)
+  "${tools[@]}" sh -c 'cd "$A/tools" && test ! -w . -a ! -w cache -a -w out'
+  for strict in --strict --strict=false; do
+    as "$user" realmfs pin $strict "$A/tools/cache" --live "$A/tools/out" -- sh -c 'cd "$A/tools" && test ! -w . -a ! -w .. -a -w out'
+  done
+  is 'ro nosuid nodev' "${tools[@]}" awk -v at="$A/tools" '$5 == at { split($6, flag, ","); print flag[1], flag[2], flag[3] }' /proc/self/mountinfo
+  is 'ran -a b  c' "${tools[@]}" "$A/tools/bare" -a 'b  c'
+  is ran "${tools[@]}" sh -c '"$@" 2>/dev/null' - realmfs pin "$A/tools" -- "$A/tools/marked"
+done
+
 # Her commands have her groups, whatever becomes of her environment.
 mkdir -m 770 "$A/show/out/crew" && chgrp 2000 "$A/show/out/crew"
 as 1001:2000 "${pin[@]}" env -i "$T/realmfs" du "$A/show/out/crew" >/dev/null

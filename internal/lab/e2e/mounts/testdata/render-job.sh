@@ -9,13 +9,13 @@ render() {
 }
 mkdir -p "$A/shot/render"
 realmfs snapshot range "$A/shot" 1001-1008
-"$EXAMPLES/last-task.sh" "$B/shot" dailies >"$T/out" 2>&1 &
+"$EXAMPLES/last-task.sh" "$B/shot" dailies "@$(date +%s.%N)" >"$T/out" 2>&1 &
 last=$!
 trap 'kill $last 2>/dev/null || true' EXIT
 render "$A/shot" 1001 1004
 render "$B/shot" 1005 1007
 # The last frame comes from a task that died, and then from its second try.
-head -c 999 "$A/shot/render/beauty.1001.exr" >"$A/shot/render/beauty.1008.exr"
+bash -c 'exec >"$0.1008.exr"; head -c 999 "$0.1001.exr"; kill -9 $$' "$A/shot/render/beauty" || true
 fails 'still waiting for' realmfs snapshot create "$B/shot" early --when-complete --timeout 1s
 is '' ls "$B/shot/.snap"
 render "$A/shot" 1008 1008

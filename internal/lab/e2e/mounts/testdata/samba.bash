@@ -9,8 +9,12 @@ versions() { smb "allinfo $1" | grep '^@GMT' | sort; }
 # history PATH: the contents of each of those.
 history() { for version in $(versions "$1"); do get "$version/$1"; done | xargs; }
 
+# All that a workstation made would be writable by everybody, if the shared directory were.
 mkdir -p "$A/show/shot"
 echo one >frame
+chmod 1777 "$A"
+fails 'tree connect failed' smb 'put frame'
+chmod 755 "$A"
 smb 'cd show/shot; put frame; mkdir notes; put frame notes/a; rename notes/a notes/b'
 is one cat "$A/show/shot/notes/b"
 

@@ -24,8 +24,9 @@ copy depth 1001 1006
 await take1
 
 render beauty 1001-1002
-judged 'mixed: 1001-1002 rewritten'
-fails 'still waiting for' realmfs snapshot create . early --when-complete --timeout 1s
+judged 'written again 1001-1002'
+fails "written again 1001-1002); realmfs cannot tell a retry from another take" await early
+fails 'still waiting for' realmfs snapshot create . early --when-complete --since take1 --timeout 1s
 await mended --mixed
 judged 'too old 1003-1006' --mixed --since take1
 fails 'neither one of its snapshots nor a time' realmfs snapshot frames . mended --since take9
@@ -33,13 +34,13 @@ render beauty 1003-1006
 copy depth 1001 1006
 await take2 --since take1
 touch render/beauty.1001.exr
-await touched
+await touched --since take1
 judged 'too old 1001-1006' --since "$(date -d tomorrow +%F)"
 
 rm render/depth.*
 judged 'render/depth.####.exr: has been emptied' --mixed
 is '. ignores depth.*.' realmfs snapshot ignore . 'depth.*'
-await without-depth
+await without-depth --since take1
 realmfs snapshot rollback . take1 --yes
 await restored
 
@@ -49,18 +50,17 @@ truncate -s -100 render/depth.1002.exr
 truncate -s +100 render/depth.1002.exr
 judged 'partly never written 1002' --mixed
 
-# With no snapshot of the first take, the files themselves tell. A crashed task's second try is no take.
+# With no snapshot of the first take, the files themselves tell.
 mv "$A/shot" "$A/old"
+since=--since=@$(date +%s.%N)
 mkdir -p "$A/shot/render"
 cd "$A/shot"
 realmfs snapshot range . 1001-1004
 render beauty 1001-1004
-copy depth 1001 1003
-head -c 9000 "$T/frame.exr" >render/depth.1004.exr
-copy depth 1004 1004
-await expired
+copy depth 1001 1004
+await expired "$since"
 rmdir .snap/expired
 render beauty 1003-1004
 copy depth 1001 1001
-judged 'mixed: 1003-1004 rewritten' --ignore 'depth.*'
-judged 'mixed: 1001 rewritten' --ignore 'beauty.*'
+judged 'written again 1003-1004' --ignore 'depth.*' "$since"
+judged 'written again 1001' --ignore 'beauty.*' "$since"

@@ -1,0 +1,108 @@
+package save
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sort"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client/internal/writelog"
+	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/wire/roster"
+)
+
+// A shard sees whole objects and no handles. So only the client can tell it whether a handle has patched or rewritten
+// what an earlier writer had closed, and whether it makes up for what a dead writer has left undone.
+
+// editing is what a handle has done to the contents that it found.
+type editing struct {
+	left            []span                 // The bytes that it has neither written nor cut off, in order.
+	changed         bool                   // It has written, punched or resized.
+	mayRewrite      bool                   // What it found was closed, and it has yet to replace all of that.
+	refused         bool                   // It has left the file unfinished for a refusal, and has not rewritten that since.
+	isFrame, counts func(name string) bool // See KnowFrames. They may be nil.
+}
+
+// span is the bytes [from, to).
+type span struct{ from, to uint64 }
+
+// maxSpansLeft bounds editing.left. A write that would exceed it is not counted.
+const maxSpansLeft = 1 << 14
+
+// patches returns 1 if the handle has changed closed contents, and has so far kept a part of them.
+func (e *editing) patches() int32 {
+	if e.mayRewrite && e.changed {
+		return 1
+	}
+	return 0
+}
+
+// replace takes the bytes [from, to) out of those that are left, and reports whether they were the last.
+func (e *editing) replace(from, to uint64) bool {
+	i := sort.Search(len(e.left), func(i int) bool { return e.left[i].to > from })
+	j := sort.Search(len(e.left), func(j int) bool { return e.left[j].from >= to })
+	if i >= j {
+		return false
+	}
+	ends := slices.DeleteFunc([]span{{e.left[i].from, from}, {to, e.left[j-1].to}}, func(s span) bool { return s.from >= s.to })
+	if len(e.left)-(j-i)+len(ends) <= maxSpansLeft {
+		e.left = slices.Replace(e.left, i, j, ends...)
+	}
+	return len(e.left) == 0
+}
+
+// KnowFrames tells a handle which names are those of frames. One that has been left unfinished stays so until it is emptied
+// or wholly overwritten. For other files, any later writer will do. A refusal spares a file whose name does not count.
+func (f *File) KnowFrames(isFrame, counts func(name string) bool) {
+	f.committer.mu.Lock()
+	defer f.committer.mu.Unlock()
+	f.editing.isFrame, f.editing.counts = isFrame, counts
+}
+
+// edit is a write or a punch of the bytes [from, to), or else a truncation to the size from.
+type edit struct {
+	from, to  uint64
+	truncates bool
+}
+
+// describeLocked notes in a change what one edit of a file of the given size means. The handle has yet to count that.
+func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
+	e, n, first := &f.editing, f.inode, f.writes == 0 && !f.created
+	if first && was > 0 {
+		e.left, e.mayRewrite = []span{{0, was}}, !n.unclosed
+	}
+	counted := e.patches()
+	empties := what.truncates && what.from == 0
+	e.changed = e.changed || !what.truncates || what.from != was
+	if what.truncates {
+		what.to = math.MaxUint64
+	}
+	replaced := e.replace(what.from, what.to)
+	rewrites := e.mayRewrite && replaced
+	renews := replaced || first && (was == 0 || e.isFrame == nil || !e.isFrame(string(n.Record().Name)))
+	renews = empties || renews && !e.refused
+	e.mayRewrite, e.refused, n.unclosed = e.mayRewrite && !rewrites, e.refused && !renews, true
+	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites, ch.Renews || renews
+	ch.Restarts = ch.Restarts || empties && !first && f.restarts == n.restarts && roster.Level(f.committer.conn.Router.Cluster()) >= level.Four
+	ch.MorePatches += e.patches() - counted
+}
+
+// noteRefusalLocked leaves a file unfinished if an error is the refusal of a change, since its writer may close it all the same.
+func (f *File) noteRefusalLocked(err error) {
+	n, e := f.inode, &f.editing
+	// These refuse a whole handle. Unless that has begun, the file may be another writer's.
+	isStopped := errors.Is(err, errTaskFailed) || errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EBUSY)
+	if (isRefusal(err) || isStopped && f.writes > 0) && !e.refused && f.writable && f.checkLocked() == nil && (e.counts == nil || e.counts(string(n.Record().Name))) {
+		e.refused = true
+		f.beginAbandonLocked()
+	}
+}
+
+// refuseSize is for a change that would exceed the largest size of a file. It takes Committer.mu.
+func (f *File) refuseSize() error {
+	f.committer.mu.Lock()
+	defer f.committer.mu.Unlock()
+	f.noteRefusalLocked(syscall.EFBIG)
+	return syscall.EFBIG
+}

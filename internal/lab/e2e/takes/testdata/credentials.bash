@@ -1,0 +1,30 @@
+# A render credential may do all that a job needs, also one that is limited to the show. One that only reads may not.
+mounts=()
+trap 'kill "${mounts[@]}"; wait' EXIT
+node() {
+  realmfs credential issue "$@" --role render --authority "$CLUSTER/tls/authority.pem"
+  mkdir "$T/$1"
+  realmfs mount "$T/$1" --metas "$METAS" --credential "$T/$1.pem" >/dev/null 2>&1 &
+  mounts+=($!)
+  until mountpoint -q "$T/$1"; do kill -0 $!; sleep 0.05; done
+}
+node submitter
+node worker --dir "$CLUSTER" --subtree "/${A##*/}"
+node reader --read-only
+admin=$shot
+A=$T/submitter/${A##*/} B=$T/worker/${A##*/}
+shot=$A/shot there=$B/shot
+begin t1
+cp "$T/new.png" "$A/assets/look.png"
+task t1 1-6 "$render"
+cmp "$T/old.png" "$admin/.snap/t1/render/beauty.0001.png"
+realmfs take begin "$there" t1b --fixes t1 --frames 1
+realmfs take cancel "$there" t1b
+
+reader=$T/reader/${A##*/}/shot
+realmfs take status "$reader" t1
+realmfs snapshot frames "$reader" t1
+exits 2 read-only realmfs take cancel "$reader" t1
+exits 2 read-only realmfs take begin "$reader" t2 --frames 1 --output 'render/b.#.png'
+is 'begin-take submitter, create worker, begin-take worker, cancel-take worker, ' \
+  jq -j '.[] | .action, " ", .credential, ", "' <(realmfs audit --dir "$CLUSTER" --json)

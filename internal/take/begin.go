@@ -1,0 +1,324 @@
+package take
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/pin"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+var errNameTaken = errors.New("the shot has a take of that name already")
+
+// Request asks for a new take.
+type Request struct {
+	Name, Frames string
+	Job          string     // With this, the request can be repeated.
+	Outputs      []string   // See ParseOutput.
+	Inputs       []pin.Tree // None is live.
+	Fixes        string     // The name of a take.
+	FindSnapshot func(dir control.Subject, name string) (client.Snapshot, error)
+}
+
+// beginning is a take on its way to being declared.
+type beginning struct {
+	*Take
+	shot   *Shot
+	made   []string   // The directories that it has made, outermost first.
+	pinned []*os.File // Each holds a pin until the timeline keeps that.
+}
+
+// Begin declares a take, makes the directories of its outputs and pins its inputs. After an error, none of that is left.
+func (s *Shot) Begin(ctx context.Context, r Request, shotSpelt string) (_ *Take, err error) {
+	all, err := s.Takes()
+	if err = errors.Join(checkName(r.Name), err); err != nil {
+		return nil, err
+	} else if begun := all.Named(r.Name); begun != nil && r.Job != "" && begun.Job == r.Job {
+		return begun, s.checkRepeated(begun, r, shotSpelt)
+	}
+	t, err := s.draw(r, all, shotSpelt)
+	if err != nil {
+		return nil, err
+	}
+	b := &beginning{Take: t, shot: s}
+	defer func() { b.end(err) }()
+	if err := b.makeDir(Declarations); err != nil {
+		return nil, err
+	}
+	for _, o := range t.Outputs { // They come first, so that an input around them has a place for each.
+		if err := b.makeDir(o.dir()); err != nil {
+			return nil, err
+		}
+	}
+	for _, tree := range r.Inputs {
+		if err := b.addInput(ctx, tree, r); err != nil {
+			return nil, fmt.Errorf("the input %q: %w", tree.Path, err)
+		}
+	}
+	return t, b.declare()
+}
+
+// checkRepeated is for a job that has been requeued from its start. Its take goes on, with the inputs as they were.
+func (s *Shot) checkRepeated(begun *Take, r Request, shotSpelt string) error {
+	frames, err := ParseFrames(r.Frames)
+	if err != nil {
+		return err
+	}
+	outputs, err := s.parseOutputs(r.Outputs, shotSpelt)
+	switch why := begun.whyVoid(); {
+	case err != nil:
+		return err
+	case why != "":
+		return fmt.Errorf("this job has begun it before, and %s", why)
+	case !slices.Equal(frames, begun.frames) || len(outputs) > 0 && !slices.Equal(outputs, begun.Outputs):
+		return errors.New("this job has begun it before, with other frames or outputs")
+	}
+	return nil
+}
+
+func (s *Shot) parseOutputs(texts []string, shotSpelt string) (outputs []Output, _ error) {
+	spelt, _ := filepath.Abs(shotSpelt) // Without it, only the resolved path counts.
+	for _, text := range texts {
+		o, err := ParseOutput(text, s.path, spelt)
+		if err != nil {
+			return nil, err
+		}
+		outputs = append(outputs, o)
+	}
+	return outputs, nil
+}
+
+// draw returns the declaration without the inputs that the request names. It changes nothing.
+func (s *Shot) draw(r Request, all Takes, shotSpelt string) (_ *Take, err error) {
+	switch _, err := os.Lstat(path.Join(s.self(), realm.SnapDir, r.Name)); {
+	case strings.Contains(s.path+"/", "/"+realm.SnapDir+"/"):
+		return nil, errors.New("the shot is in a snapshot: give the live directory")
+	case all.Named(r.Name) != nil:
+		return nil, errNameTaken
+	case err == nil:
+		return nil, errors.New("the shot has a snapshot of that name already, and the take will need the name for its own")
+	case len(r.Inputs) > wire.MaxInputs:
+		return nil, fmt.Errorf("a take may have %d inputs: name directories further up", wire.MaxInputs)
+	}
+	t := &Take{Format: format, Name: r.Name, ID: newID(), Number: 1, Frames: r.Frames, Job: r.Job, Begun: time.Now().UTC(), UID: uint32(os.Geteuid())}
+	if len(all) > 0 {
+		t.Number = all[len(all)-1].Number + 1
+	}
+	if t.Outputs, err = s.parseOutputs(r.Outputs, shotSpelt); err != nil {
+		return nil, err
+	}
+	if r.Fixes != "" {
+		return t, t.becomeFix(r, all)
+	}
+	return t, t.checkNew()
+}
+
+// checkNew is check for a take that is yet to be declared. It also puts the frames in the usual spelling.
+func (t *Take) checkNew() error {
+	if err := t.check(); err != nil {
+		return err
+	}
+	t.Frames = formatFrames(t.frames)
+	outputOf := make(map[string]string, len(t.Outputs)*len(t.frames))
+	for _, o := range t.Outputs {
+		for _, frame := range t.frames {
+			file := o.path(frame)
+			if other, found := outputOf[file]; found {
+				return fmt.Errorf("the outputs %q and %q both have %s", other, o.Pattern, file)
+			}
+			outputOf[file] = o.Pattern
+		}
+	}
+	return nil
+}
+
+func (t *Take) becomeFix(r Request, all Takes) error {
+	if t.fixed = all.Named(r.Fixes); t.fixed == nil {
+		return fmt.Errorf("the shot has no take %q to fix", r.Fixes)
+	}
+	t.Fixes = t.fixed.ID
+	if len(r.Outputs) == 0 {
+		t.Outputs = t.fixed.Outputs
+	}
+	if len(r.Inputs) == 0 {
+		t.Inputs, t.Links = t.fixed.Inputs, t.fixed.Links
+	}
+	if err := t.checkNew(); err != nil {
+		return err
+	}
+	history := t.history()
+	first := history[len(history)-1]
+	if _, beyond := split(t.frames, first.frames); len(beyond) > 0 {
+		return fmt.Errorf("take %q has the frames %s, and not %s", first.Name, first.Frames, formatFrames(beyond))
+	} else if why := t.fixed.whyVoid(); why != "" {
+		return fmt.Errorf("take %q cannot be fixed: %s", r.Fixes, why)
+	}
+	if err := all.checkCurrent(t.parts()[len(t.Outputs):]); err != nil {
+		return fmt.Errorf("%w: fix the later one, or cancel it", err)
+	}
+	return nil
+}
+
+// makeDir gives a new directory the mode of its parent, since the tasks may run as another user.
+func (b *beginning) makeDir(way string) error {
+	dir, err := b.shot.open(way, unix.O_DIRECTORY|unix.O_PATH)
+	switch {
+	case err == nil:
+		return dir.Close()
+	case errors.Is(err, syscall.ELOOP) || errors.Is(err, syscall.EXDEV):
+		return fmt.Errorf("%q is behind a symbolic link or in another mount, so the shot's snapshots would not hold it", way)
+	case !errors.Is(err, syscall.ENOENT) || way == ".":
+		return err
+	}
+	if err := b.makeDir(path.Dir(way)); err != nil {
+		return err
+	}
+	var parent unix.Stat_t
+	fd := int(b.shot.dir.Fd())
+	if err = unix.Fstatat(fd, path.Dir(way), &parent, 0); err == nil {
+		err = unix.Mkdirat(fd, way, 0o777)
+	}
+	if err == nil {
+		b.made = append(b.made, way)
+		err = unix.Fchmodat(fd, way, parent.Mode&0o7777|0o700, 0)
+	}
+	if err != nil && !errors.Is(err, syscall.EEXIST) { // Another take may begin at the same time.
+		return fmt.Errorf("cannot make %q: %w", way, err)
+	}
+	return nil
+}
+
+func (b *beginning) addInput(ctx context.Context, tree pin.Tree, r Request) error {
+	dir, resolved, links, err := pin.Resolve(tree.Path)
+	if err != nil {
+		return err
+	}
+	b.pinned = append(b.pinned, dir)
+	input := Input{Snapshot: tree.Snapshot}
+	if input.Path, err = b.wayTo(resolved); err != nil {
+		return err
+	} else if slices.ContainsFunc(b.Outputs, func(o Output) bool { return o.dir() == input.Path }) {
+		return errors.New("the take writes in that very directory: give its outputs one of their own")
+	}
+	for _, link := range links {
+		if way, err := b.wayTo(link.Path); err == nil && !slices.Contains(b.Links, Link{way, link.Target}) { // No task could keep the others.
+			b.Links = append(b.Links, Link{way, link.Target})
+		}
+	}
+	if i := slices.IndexFunc(b.Inputs, func(other Input) bool { return other.Path == input.Path }); i >= 0 {
+		if b.Inputs[i].Snapshot != input.Snapshot {
+			return errors.New("it is named twice, in different ways")
+		}
+		return nil
+	}
+	// This comes before the pin. A take that begins between the two then makes this one outdated.
+	if input.Takes, err = b.takesIn(ctx, input, r); err != nil {
+		return err
+	}
+	if input.Snapshot == "" {
+		input.Sequence, err = control.PinInput(dir)
+	} else {
+		input.Sequence, err = sequenceOf(r.FindSnapshot, control.Subject{Dir: resolved}, input.Snapshot)
+	}
+	b.Inputs = append(b.Inputs, input)
+	return err
+}
+
+func sequenceOf(find func(control.Subject, string) (client.Snapshot, error), dir control.Subject, name string) (uint64, error) {
+	snapshot, err := find(dir, name)
+	if errors.Is(err, syscall.ENOENT) {
+		return 0, fmt.Errorf("it is in no snapshot called %q", name)
+	}
+	return snapshot.Sequence, err
+}
+
+// wayTo returns the path from the shot to something in the same mount.
+func (b *beginning) wayTo(absolute string) (string, error) {
+	var shot, other unix.Stat_t
+	if err := errors.Join(unix.Fstat(int(b.shot.dir.Fd()), &shot), unix.Lstat(absolute, &other)); err != nil {
+		return "", err
+	}
+	way, err := filepath.Rel(b.shot.path, absolute)
+	switch {
+	case shot.Dev != other.Dev:
+		return "", errors.New("it is not in the same realmfs mount as the shot")
+	case strings.Contains(absolute+"/", "/"+realm.SnapDir+"/"):
+		return "", errors.New("it is in a snapshot: name the live directory, as DIR@SNAPSHOT")
+	case !isText(way):
+		return "", errors.New("its path is not text")
+	}
+	return way, err
+}
+
+// declare has the timeline keep the inputs before any task can find the take.
+func (b *beginning) declare() error {
+	told := client.Take{ID: b.ID, Name: b.Name, Fixes: b.Fixes}
+	for _, input := range b.Inputs {
+		if input.Snapshot == "" {
+			told.Inputs = append(told.Inputs, input.Sequence)
+		}
+	}
+	switch err := control.ChangeTake(b.shot.dir, client.BeginTake, told); {
+	case errors.Is(err, syscall.ENOENT) && len(b.pinned) == 0 && len(told.Inputs) > 0:
+		return errors.New("the inputs of the take that it fixes are no longer kept: name its own with --input")
+	case errors.Is(err, syscall.EDQUOT):
+		return errors.New("the takes of this credential keep too many inputs: cancel some that are over")
+	case err != nil:
+		return explain(err)
+	}
+	err := b.shot.write(b.Take, unix.RENAME_NOREPLACE)
+	if err != nil {
+		_ = control.ChangeTake(b.shot.dir, client.CancelTake, told) // Or else the inputs expire.
+	}
+	if errors.Is(err, syscall.EEXIST) {
+		return errNameTaken
+	}
+	return err
+}
+
+func (b *beginning) end(failure error) {
+	for _, dir := range b.pinned {
+		dir.Close()
+	}
+	for _, way := range slices.Backward(b.made) {
+		if failure != nil && !errors.Is(failure, errNameTaken) { // The take that has won the name may need them.
+			_ = unix.Unlinkat(int(b.shot.dir.Fd()), way, unix.AT_REMOVEDIR) // Somebody else may have begun to use it.
+		}
+	}
+}
+
+// Cancel ends a take for good, and releases its inputs. It leaves the files and the snapshot, and may be repeated.
+func (s *Shot) Cancel(name string) (*Take, error) {
+	t, _, err := s.Find(name)
+	if err != nil {
+		return nil, err
+	}
+	if !t.Cancelled {
+		t.Cancelled = true
+		if err := s.write(t, 0); err != nil {
+			return nil, err
+		}
+	}
+	return t, explain(control.ChangeTake(s.dir, client.CancelTake, client.Take{ID: t.ID, Name: t.Name}))
+}
+
+// explain has only an errno to go by, since that is all that a mount passes on.
+func explain(err error) error {
+	if errors.Is(err, syscall.ENOTSUP) {
+		return errors.New("takes need format level 4: see 'realmfs upgrade status'")
+	}
+	return err
+}

@@ -1,0 +1,149 @@
+package take
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+// atOnce is how many files or listings are worked on at a time. Each mostly waits for a server.
+const atOnce = 16
+
+// file is a declared one, as a listing has shown it. Its Ino is 0 if it is missing.
+type file struct {
+	control.File
+	*part
+	frame int64
+	path  string
+}
+
+// look returns the files of a part, in no order.
+func (s Reader) look(p *part) ([]file, error) {
+	files := make([]file, len(p.frames))
+	for i, frame := range p.frames {
+		files[i] = file{part: p, frame: frame, path: p.path(frame)}
+	}
+	slices.SortFunc(files, func(a, b file) int { return strings.Compare(a.path, b.path) })
+	for rest := files; len(rest) > 0; {
+		dir, _ := path.Split(rest[0].path)
+		var names []string
+		for len(names) < len(rest) && strings.HasPrefix(rest[len(names)].path, dir) {
+			names = append(names, rest[len(names)].path[len(dir):])
+		}
+		found, err := s.source.Files(dir, names)
+		if err != nil && !isAbsent(err) {
+			return nil, err
+		}
+		for i := range found {
+			rest[i].File = found[i]
+		}
+		rest = rest[len(names):]
+	}
+	return files, nil
+}
+
+func (s *Shot) inDir(way string, use func(*os.File) error) error {
+	dir, err := s.open(path.Clean(way), unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return use(dir)
+}
+
+// lookAtAll returns the files of some parts.
+func (s Reader) lookAtAll(ctx context.Context, parts []part) ([]file, error) {
+	found := make([][]file, len(parts))
+	err := each(ctx, len(parts), func(i int) (err error) {
+		found[i], err = s.look(&parts[i])
+		return err
+	})
+	return slices.Concat(found...), err
+}
+
+// each runs some jobs side by side, and starts none after an error.
+func each(ctx context.Context, count int, do func(i int) error) error {
+	jobs, running := errgroup.WithContext(ctx)
+	jobs.SetLimit(atOnce)
+	for i := 0; i < count && running.Err() == nil; i++ {
+		jobs.Go(func() error { return do(i) })
+	}
+	return errors.Join(jobs.Wait(), ctx.Err())
+}
+
+// Fault is why a file does not count for its take.
+type Fault string
+
+// These follow from a file's record.
+const (
+	Missing     Fault = "missing"
+	NotAFile    Fault = "not a regular file"
+	Empty       Fault = "empty"
+	Unfinished  Fault = "being written, and not accepted"
+	Outside     Fault = "written outside any take"
+	OtherTake   Fault = "written by another take"
+	Spoilt      Fault = "written by a task that had missed an input, or after its end"
+	Mixed       Fault = "partly written by somebody else"
+	Moved       Fault = "accepted under another name, or for another take"
+	OtherStep   Fault = "last written by another step"
+	NotAccepted Fault = "not accepted"
+	OtherShape  Fault = "of another size or with other channels than the rest"
+)
+
+// These take a look at its contents, or at what a task has done.
+const (
+	Cut       Fault = "cut short or damaged"
+	Lost      Fault = "given up for lost"
+	Unchecked Fault = "left by a task or a process that did not succeed, in a format that cannot be checked"
+	Rival     Fault = "written by another task meanwhile"
+	Linked    Fault = "a hard link to another frame"
+)
+
+func (f file) isAccepted() bool {
+	return f.IsRegular && !f.Dirty && f.Acceptance.Receipt == f.take.receipt(f.path)
+}
+
+// faultOfKind returns why nobody could accept the file, or "".
+func (f file) faultOfKind() Fault {
+	switch {
+	case f.Ino == 0:
+		return Missing
+	case !f.IsRegular:
+		return NotAFile
+	case f.Dirty || f.Unfinished && !f.Abandoned:
+		return Unfinished
+	case f.Size == 0:
+		return Empty
+	}
+	return ""
+}
+
+// faultOfOrigin returns why the file can be accepted only by hand, or "".
+func (f file) faultOfOrigin() Fault {
+	switch stamp := f.Stamp; {
+	case stamp.Take == 0:
+		return Outside
+	case stamp.Take != f.take.ID:
+		return OtherTake
+	case stamp.Spoilt:
+		return Spoilt
+	case stamp.Mixed:
+		return Mixed
+	case f.Acceptance.Receipt != 0:
+		return Moved
+	case stamp.Step != stepID(f.Step):
+		return OtherStep
+	}
+	return ""
+}
+
+func (f file) failure(err error) error { return fmt.Errorf("%q: %w", f.path, err) }
