@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/client/internal/tree"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -109,6 +110,8 @@ func (c *Client) list(ctx context.Context, dir Node, after string, limit int, at
 		return Page{}, err
 	} else if !dir.means(listing.Dir) {
 		return Page{}, tree.ErrReused
+	} else if listing.Dir.Links == 0 && listing.Dir.Voided == uint64(realm.Forever) {
+		return Page{}, syscall.ESTALE // A rollback has taken it away, and neither state has it empty.
 	}
 	page.Entries, page.More, page.RolledBack = make([]Entry, len(listing.Entries)), listing.More, listing.Dir.RolledBack
 	if parents := listing.Dir.Parents; len(parents) > 0 {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -16,6 +18,8 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -398,5 +402,36 @@ func TestAWriteWaitsForFreeRoomHoweverLongItIsReserved(t *testing.T) {
 		if w.ok(f.Close(w.ctx)); time.Now().Before(until) {
 			t.Error("the write needed no reservation")
 		}
+	})
+}
+
+// The map gives such stores a group only once it has heard that all others are full.
+func TestNoWriteIsRefusedWhileThreeStoresThatShareNoGroupHaveRoom(t *testing.T) {
+	cramped(t, 20, 16*mib, func(w *world) {
+		f := w.open(w.a, "f", create)
+		time.Sleep(10 * time.Second)
+		timeline, err := wire.TimelineStatus.Ask(w.ctx, w.Router, realm.Timeline, &pb.Empty{})
+		w.ok(err)
+		cluster := new(placement.Map).With(timeline.Map)
+		roomy := []uint32{1, 2, 3}
+		for slices.ContainsFunc(cluster.Groups, func(g *pb.Group) bool { return slices.Equal(slices.Sorted(slices.Values(g.Members)), roomy) }) {
+			roomy[2]++
+		}
+		for _, store := range w.Stores {
+			if !slices.ContainsFunc(roomy, func(id uint32) bool { return strings.HasPrefix(cluster.Store(id).Address, store.Name+":") }) {
+				store.Disk().SetCapacity(1)
+			}
+		}
+		late := make(chan struct{})
+		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.Request.Method == wire.Report.ID {
+				fate.HoldRequest = late
+			}
+			return fate
+		})
+		time.AfterFunc(1500*time.Millisecond, func() { close(late) })
+		time.Sleep(1100 * time.Millisecond) // The stores measure their disks.
+		w.within(10*time.Second, func() { w.write(f, 0, noise(1, 8*mib)) })
+		w.ok(f.Close(w.ctx))
 	})
 }

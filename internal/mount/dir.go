@@ -80,11 +80,10 @@ func (l *listing) fetch(r *request, attrs bool) error {
 	return nil
 }
 
-// failure is the answer to a fetch that has failed. The C library takes ENOENT for the end of
-// the listing, which is true only of a directory that was removed before its first page. One in
-// a deleted snapshot was not empty, and a mount with subtrees cannot tell removed from moved out.
-func (l *listing) failure(r *request, err error) fuse.Status {
-	if r.lostPin(err) || isGone(err) && (len(l.entries) > 0 || r.node.ID.Snapshot != 0 || r.client.HasSubtrees()) {
+// listingFailure is the answer to a fetch that has failed. The C library takes ENOENT for the end of the listing. But a directory that
+// is gone need never have been empty: a rollback may have taken it, or a move out of the mount's subtrees, or its snapshot's deletion.
+func (r *request) listingFailure(err error) fuse.Status {
+	if r.lostPin(err) || isGone(err) {
 		return fuse.Status(syscall.ESTALE)
 	}
 	return r.status(err)
@@ -137,7 +136,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	offering := plus && r.node.ID.Snapshot != 0 && r.node.view == nil
 	for l.more && in.Offset >= uint64(len(l.entries)) {
 		if err := l.fetch(&r, offering); err != nil {
-			return l.failure(&r, err)
+			return r.listingFailure(err)
 		}
 	}
 	pageStart := len(l.entries) - len(l.page)

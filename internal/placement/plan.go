@@ -228,7 +228,7 @@ func (p *planner) groupsWanted() int {
 // these are dealt out by count, whatever the stores hold already. It forms no narrow group:
 // that would fill up, and there might never be room to widen it.
 func (p *planner) addGroups(wanted int) {
-	if len(p.open) < Replicas || countDomains(records(p.open)) < p.domainsWanted() {
+	if !p.canFormGroup(records(p.open)) {
 		return
 	}
 	for len(p.groups) < wanted {
@@ -263,7 +263,20 @@ func (p *planner) addGroupsWithRoom() {
 	if len(p.open) < Replicas || slices.ContainsFunc(p.groups, func(g *group) bool { return p.HasRoom(g.Group) }) {
 		return
 	}
-	p.addGroups(min(len(p.groups)+len(p.open), 2*maxGroupsPerStore*len(p.working)/Replicas))
+	p.addGroups(min(len(p.groups)+len(p.open), mostGroups(len(p.working))))
+}
+
+func mostGroups(stores int) int { return 2 * maxGroupsPerStore * stores / Replicas }
+
+// CanGainRoom reports whether Plan will see to a group with room, if these stores are full.
+func (m *Map) CanGainRoom(full func(store uint32) bool) bool {
+	working := slices.DeleteFunc(slices.Clone(m.Stores), func(s *pb.Store) bool { return s.Down || s.Draining || s.Removed })
+	most := mostGroups(len(working))
+	return len(m.Groups) < most && m.canFormGroup(slices.DeleteFunc(working, func(s *pb.Store) bool { return full(s.Id) }))
+}
+
+func (m *Map) canFormGroup(open []*pb.Store) bool {
+	return len(open) >= Replicas && countDomains(open) >= m.domainsWanted()
 }
 
 // paced yields the groups, for as long as the pace allows another move. The order is

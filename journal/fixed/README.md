@@ -517,6 +517,7 @@ A few of these turned out to be no bugs.
 - [A rollback removed frames that its preview had not shown](bug-rollback-exceeds-its-preview.md)
 - [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md)
 - [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md)
+- [A directory that a rollback took away listed as empty](bug-rolled-away-directory-lists-as-empty.md)
 - [A schedule took `**` for `*`](bug-schedule-takes-two-stars-for-one.md)
 - [A script of TestMounts failed though it had succeeded](bug-script-fails-on-a-late-pipe.md)
 - [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md)
@@ -700,6 +701,7 @@ A few of these turned out to be no bugs.
 - [On Linux 6.18 a write-back turned the first bytes of a cached write into zeros](bug-write-back-clears-a-cached-write.md)
 - [A mapping's write-back put zeros over another mount's append](bug-write-back-zeroes-an-append.md)
 - [A write that was refused for passing the largest size lost the stores that it covered, in silence](bug-write-beyond-the-largest-size-loses-stores.md)
+- [A write got ENOSPC while three stores had room](bug-write-is-refused-before-the-map-adds-a-group.md)
 - [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md)
 - [A write waited halfway for mapped writes, and a snapshot had part of it](bug-write-waits-for-mapped-writes-halfway.md)
 <!-- End of the list. -->

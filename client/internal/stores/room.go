@@ -162,6 +162,13 @@ func (p *Pool) Foresee(ctx context.Context, r *Reservation, need pb.ReserveReque
 	}
 	calls.Wait()
 	outlook := NoRoom
+	full := func(id uint32) bool {
+		i, asked := slices.BinarySearch(stores, id)
+		return v.isFull(id) || asked && votes[i].verdict == no
+	}
+	if v.CanGainRoom(full) { // The map hears later than a client which stores are full.
+		outlook = RoomIsComing
+	}
 	for _, group := range v.Groups {
 		if v.Confined(group) {
 			if v.mayWiden(group) {

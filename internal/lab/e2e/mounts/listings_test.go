@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
@@ -74,5 +75,24 @@ func testListingBesideRollback(t *testing.T, d dirs) {
 	names, err := dir.Readdirnames(0)
 	if err != nil || len(names) != longListing || !slices.Contains(names, "0000.take1") || !slices.Contains(names, "0599.take1") {
 		t.Fatalf("the rewound listing has %d names, or the wrong ones: %v", len(names), err)
+	}
+}
+
+// The directory has names before the rollback, and its successor has after it. The shard forgets it a little later.
+func testListingOfWhatARollbackRemoves(t *testing.T, d dirs) {
+	check(t, os.MkdirAll(d.a+"/pass/take1", 0o755))
+	first, err := control.CreateSnapshot(d.a, "take1", 0)
+	check(t, err)
+	check(t, os.RemoveAll(d.a+"/pass"))
+	check(t, os.MkdirAll(d.a+"/pass/take2", 0o755))
+	opened := []*os.File{open(t, d.a+"/pass", os.O_RDONLY), open(t, d.b+"/pass", os.O_RDONLY)}
+	_, err = control.Subject{Dir: d.a}.Rollback(first.Sequence, control.RestoreOptions{Progress: func(uint64) {}})
+	check(t, err)
+	for range 10 {
+		for _, dir := range opened {
+			_, err = dir.Readdirnames(0)
+			wantErrno(t, err, syscall.ESTALE)
+		}
+		time.Sleep(500 * time.Millisecond)
 	}
 }

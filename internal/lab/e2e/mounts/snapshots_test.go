@@ -25,6 +25,7 @@ var snapshotScenarios = []scenario{
 	{"the next snapshot is warm, and has its own bytes", testNextSnapshotIsWarm},
 	{"a listing of a deleted snapshot is whole or fails", testListingOfDeletedSnapshot},
 	{"a listing shows no half of a rollback", testListingBesideRollback},
+	{"a directory that a rollback takes away does not list as empty", testListingOfWhatARollbackRemoves},
 }
 
 func testDirtyMove(t *testing.T, d dirs) {
