@@ -423,6 +423,7 @@ A few of these turned out to be no bugs.
 - [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md)
 - [Repair skips the backup that a recovery keeps](bug-ops5-repair-skips-the-backup-that-a-recovery-keeps.md)
 - [Running stores forgot the new metas](bug-ops5-running-stores-forget-the-new-metas.md)
+- [The log of overdue requests left some out](bug-overdue-requests-are-undercounted.md)
 - [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md)
 - [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md)
 - [A write that was refused for given-up bytes lost the stores that it covered, in silence](bug-patch-of-lost-bytes-hides-lost-stores.md)

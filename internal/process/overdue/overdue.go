@@ -57,7 +57,7 @@ func (w *Watch) Begin() *Cohort {
 		return nil
 	}
 	c := w.current.Load()
-	if c == nil {
+	for c == nil {
 		c = w.open()
 	}
 	c.running.Add(1)
@@ -73,12 +73,15 @@ func (c *Cohort) End() {
 	}
 }
 
+// open begins a cohort, unless another request just has. Then it returns the current one, if there still is one.
 func (w *Watch) open() *Cohort {
 	c := &Cohort{name: strconv.FormatUint(cohorts.Add(1), 10)}
 	c.labelled = pprof.WithLabels(context.Background(), pprof.Labels(labelKey, c.name))
-	w.current.Store(c) // If two open one at once, each has its timer.
+	if !w.current.CompareAndSwap(nil, c) {
+		return w.current.Load()
+	}
 	time.AfterFunc(cohortSpan, func() {
-		if w.current.CompareAndSwap(c, nil); c.running.Load() > 0 {
+		if w.current.Store(nil); c.running.Load() > 0 {
 			time.AfterFunc(after, func() { w.report(c) })
 		}
 	})
