@@ -17,8 +17,12 @@ type forgotten struct {
 	widths map[uint32]Width
 }
 
-func (p *planner) findForgotten() forgotten {
+// findForgotten believes such reports only while a recovery is pending: a false one could ask for millions of groups.
+func (p *planner) findForgotten(policy Policy) forgotten {
 	f := forgotten{widths: map[uint32]Width{}}
+	if !policy.Keeping {
+		return f
+	}
 	for _, s := range p.stores {
 		for _, held := range s.Status.GetGroups() {
 			switch {

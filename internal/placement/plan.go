@@ -48,7 +48,7 @@ func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
 		p.addGroups(p.groupsWanted())
 	}
 	p.addGroupsWithRoom()
-	lost := p.findForgotten()
+	lost := p.findForgotten(policy)
 	p.addGroups(int(lost.lastGroup))
 	waiting := p.awaitsStores(policy)
 	if !p.repairing() {

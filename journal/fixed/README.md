@@ -101,6 +101,7 @@ A few of these turned out to be no bugs.
 - [`credential issue --subtree ""` gave access to the whole file system](bug-empty-subtree-allows-everything.md)
 - [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md)
 - [A false notice kept a store unhealthy](bug-false-notice-keeps-a-store-unhealthy.md)
+- [A false report of a store stalled the timeline's leader](bug-false-report-stalls-the-timeline.md)
 - [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md)
 - [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md)
 - [`snapshot delete --match '[!a]*'` deleted exactly the snapshots that the pattern excludes](bug-field-delete-match-deletes-the-opposite.md)
