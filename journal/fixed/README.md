@@ -101,6 +101,7 @@ A few of these turned out to be no bugs.
 - [`credential issue --subtree ""` gave access to the whole file system](bug-empty-subtree-allows-everything.md)
 - [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md)
 - [A false notice kept a store unhealthy](bug-false-notice-keeps-a-store-unhealthy.md)
+- [A false report of a store stalled the timeline's leader](bug-false-report-stalls-the-timeline.md)
 - [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md)
 - [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md)
 - [`snapshot delete --match '[!a]*'` deleted exactly the snapshots that the pattern excludes](bug-field-delete-match-deletes-the-opposite.md)
@@ -423,6 +424,7 @@ A few of these turned out to be no bugs.
 - [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md)
 - [Repair skips the backup that a recovery keeps](bug-ops5-repair-skips-the-backup-that-a-recovery-keeps.md)
 - [Running stores forgot the new metas](bug-ops5-running-stores-forget-the-new-metas.md)
+- [The log of overdue requests left some out](bug-overdue-requests-are-undercounted.md)
 - [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md)
 - [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md)
 - [A write that was refused for given-up bytes lost the stores that it covered, in silence](bug-patch-of-lost-bytes-hides-lost-stores.md)
