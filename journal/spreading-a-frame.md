@@ -52,4 +52,4 @@ We had no spinning disks to time that.
 **Left** A client whose bytes reach the forwarder slowly still [tries the other members](../internal/wire/flow.go), one write at a time, since it cannot tell whose link is full.
 
 `TestCodedDataSurvivesThreeOfFourteenStoresAndNotFour` failed once in about 130 runs with this change, and in none of 53 without: four wiped stores lost nothing. Stripes choose their sets at random, whatever group a version was in,
-and the number of lost files is spread alike with and without it. All six full stripes miss one of the four about once in 2,000 runs, which is our explanation. It is not proven. The test is unchanged.
+and the number of lost files is spread alike with and without it. All six full stripes miss one of the four about once in 2,000 runs, which is [the cause](test-changes.md#wiped-stores-that-shared-no-stripe).

@@ -1679,3 +1679,11 @@ The takes' scripts demanded the status 1 of errors and of verdicts alike. They n
 Its process crashed in the race detector's own runtime (`CHECK failed: sanitizer_thread_registry.cpp:296`), once in CI and in 2 of 100 further runs. We first blamed the detector.
 But the test ended with its store still under way, and then unmapped the page. We infer that the kernel finished the store in memory that the detector had since been given at that address.
 The test now also waits for the store, after its assertion, and passed 200 runs of 200.
+
+## Wiped stores that shared no stripe
+
+`TestCodedDataSurvivesThreeOfFourteenStoresAndNotFour` (`internal/lab/sim/coding_test.go`) failed once in about 175 runs, because wiping stores 1 to 4 lost nothing. It has six full stripes, and each misses a random one of the 14 stores.
+In 24 runs we listed the stripes, and wiped four stores that shared none wherever there were such. All 11 of those runs lost nothing, and the 13 others lost 12 to 40 files.
+Stores 1 to 4 shared none in 1 of 124 runs, though we compute 1 in 2,000. The other counts were spread as computed.
+The test now wipes stores 1 to 4 if they share a stripe, and otherwise takes store 5 in place of one. Its assertions are the same.
+`TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator` and `TestGivenUpStripesHoldUpNoLaterRepair` had the same flaw, at a computed 1 in 5,000 and 1 in 8,000, and choose their stores in the same way.

@@ -131,11 +131,12 @@ func TestGivenUpStripesHoldUpNoLaterRepair(t *testing.T) {
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 40, 100, 9000)
 		s.code()
-		var disks []*simdisk.Disk
+		disks := map[*Server]*simdisk.Disk{}
 		for _, store := range s.Stores {
-			disks = append(disks, store.Disk().Copy())
+			disks[store] = store.Disk().Copy()
 		}
-		wipeAll(s.Stores[3:]...)
+		wiped := s.sharersOfAStripe(s.Stores[3], s.Stores[4], s.Stores[5], s.Stores[2])
+		wipeAll(wiped...)
 		time.Sleep(10 * time.Second)
 		s.giveUp()
 		s.atRest()
@@ -146,9 +147,9 @@ func TestGivenUpStripesHoldUpNoLaterRepair(t *testing.T) {
 		}
 
 		// What the shard has given up by itself counts again, like the rest, if its disk returns.
-		for _, i := range []int{0, 3} {
-			s.Stores[i].SwapDisk(disks[i])
-			s.Stores[i].Start()
+		for _, store := range []*Server{s.Stores[0], wiped[0]} {
+			store.SwapDisk(disks[store])
+			store.Start()
 		}
 		time.Sleep(time.Minute)
 		s.checkFiles()

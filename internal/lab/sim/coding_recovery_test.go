@@ -110,7 +110,7 @@ func TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator(t *testing.T) {
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 40, 1000, 9000)
 		s.code()
-		wipeAll(s.Stores[:3]...)
+		wipeAll(s.sharersOfAStripe(s.Stores[0], s.Stores[1], s.Stores[2], s.Stores[5])...)
 		lost := s.unreadable()
 		wipeAll(s.Stores[3:5]...)
 		if still := s.unreadable(); len(lost) == 0 || !slices.Equal(lost, still) || !slices.Equal(lost, s.lostFiles()) {

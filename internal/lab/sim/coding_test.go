@@ -200,6 +200,33 @@ func wipeAll(servers ...*Server) {
 	}
 }
 
+// sharersOfAStripe returns all but one of the stores, such that some stripe has a piece on each. It leaves out the last if it can.
+// Each stripe misses a random store, so stores that are taken by their numbers may share none.
+func (s *coldStore) sharersOfAStripe(stores ...*Server) []*Server {
+	s.t.Helper()
+	timeline, err := wire.TimelineStatus.Ask(s.ctx, s.Router, realm.Timeline, &pb.Empty{})
+	s.must(err)
+	columns, holders := slices.Concat(new(placement.Map).With(timeline.Map).Sets...), map[uint64][]*Server{}
+	for _, store := range stores {
+		pieces, err := s.inventory(s.ctx, &pb.Store{Address: store.Name + ":7200"}, columns)
+		s.must(err)
+		for piece := range pieces {
+			stripe := piece.Digest.High & placement.MaxStripe
+			holders[stripe] = append(holders[stripe], store)
+		}
+	}
+	for i := range slices.Backward(stores) {
+		rest := slices.Concat(stores[:i], stores[i+1:])
+		for _, has := range holders {
+			if !slices.ContainsFunc(rest, func(store *Server) bool { return !slices.Contains(has, store) }) {
+				return rest
+			}
+		}
+	}
+	s.t.Fatalf("each stripe misses two of %q", Names(stores))
+	return nil
+}
+
 func TestCodedDataTakesLittleRoomAndGivesItBack(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -307,7 +334,7 @@ func TestCodedDataSurvivesThreeOfFourteenStoresAndNotFour(t *testing.T) {
 		}
 		s.checkWhole()
 
-		wipeAll(s.Stores[1:5]...)
+		wipeAll(s.sharersOfAStripe(s.Stores[1:6]...)...)
 		lost := s.unreadable()
 		report, err = admin.Fsck(s.ctx, s.Net.Node("operator"), Names(s.Metas), admin.FsckOptions{Patience: time.Second})
 		s.must(err)
