@@ -108,3 +108,11 @@ A save under a take is within 3.3% of one without a task, and 4.0 to 4.4% slower
 | One `take accept` of 299,910 files | 392 |
 
 The status is bound by the listing, which also fetches each file's object map. `snapshot frames` was not timed at this size.
+
+## Old frames that a task copies on purpose
+
+A reader had a task copy its frame from `render/.snap`, and the take was safe with the old contents. So it was when the task appended to an old frame, renamed it and read it.
+The manual had said that a task "cannot pass off older contents as its own". That was more than any take can know, since a task may as well copy from an input that holds old frames, or from outside the mount.
+The promises TK1 and TK2 hold, as the task did write those bytes, and the reader agreed. The manual now says what the check is for, which is a renderer that finds an old frame in its place.
+
+Two ways to catch the first case were rejected. Finding the caller of each open in a snapshot would cost every pinned read. Failing a task that looks into a `.snap` would fail one that takes a snapshot of its checkpoint.
