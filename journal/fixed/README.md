@@ -101,6 +101,7 @@ A few of these turned out to be no bugs.
 - [`credential issue --subtree ""` gave access to the whole file system](bug-empty-subtree-allows-everything.md)
 - [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md)
 - [A false notice kept a store unhealthy](bug-false-notice-keeps-a-store-unhealthy.md)
+- [A false report of a store stalled the timeline's leader](bug-false-report-stalls-the-timeline.md)
 - [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md)
 - [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md)
 - [`snapshot delete --match '[!a]*'` deleted exactly the snapshots that the pattern excludes](bug-field-delete-match-deletes-the-opposite.md)
@@ -423,6 +424,7 @@ A few of these turned out to be no bugs.
 - [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md)
 - [Repair skips the backup that a recovery keeps](bug-ops5-repair-skips-the-backup-that-a-recovery-keeps.md)
 - [Running stores forgot the new metas](bug-ops5-running-stores-forget-the-new-metas.md)
+- [The log of overdue requests left some out](bug-overdue-requests-are-undercounted.md)
 - [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md)
 - [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md)
 - [A write that was refused for given-up bytes lost the stores that it covered, in silence](bug-patch-of-lost-bytes-hides-lost-stores.md)
@@ -517,6 +519,7 @@ A few of these turned out to be no bugs.
 - [A rollback removed frames that its preview had not shown](bug-rollback-exceeds-its-preview.md)
 - [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md)
 - [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md)
+- [A directory that a rollback took away listed as empty](bug-rolled-away-directory-lists-as-empty.md)
 - [A schedule took `**` for `*`](bug-schedule-takes-two-stars-for-one.md)
 - [A script of TestMounts failed though it had succeeded](bug-script-fails-on-a-late-pipe.md)
 - [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md)
@@ -700,6 +703,7 @@ A few of these turned out to be no bugs.
 - [On Linux 6.18 a write-back turned the first bytes of a cached write into zeros](bug-write-back-clears-a-cached-write.md)
 - [A mapping's write-back put zeros over another mount's append](bug-write-back-zeroes-an-append.md)
 - [A write that was refused for passing the largest size lost the stores that it covered, in silence](bug-write-beyond-the-largest-size-loses-stores.md)
+- [A write got ENOSPC while three stores had room](bug-write-is-refused-before-the-map-adds-a-group.md)
 - [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md)
 - [A write waited halfway for mapped writes, and a snapshot had part of it](bug-write-waits-for-mapped-writes-halfway.md)
 <!-- End of the list. -->
