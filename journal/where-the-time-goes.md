@@ -14,10 +14,11 @@ They were written down before any machine was borrowed. One machine holds about 
 The first run collapsed in its burst, which left 3 answered and 4 open. The second asks whether [bearing with leaders](turmoil.md) ends that collapse and the one of 10,000 mounts that start together,
 what fewer dials gain, and question 4 with listings that come through the stores. The later ones, on the same machines, added faults and overload. Their question was not written down first.
 
-Two more were written down before the last runs. The first needs 10,000 rested mounts, and the second a link with delay and more cores than one machine has.
+Three more were written down before the last runs. The first two need 10,000 rested mounts, and the third a link with delay and more cores than one machine has.
 
 5. Did the burst's p99 go from 1.1 s to 6.8 s because of how a rested mount renews, or because of one slow host? Four ways to renew take turns in one run, three times each. And why is there so much `Stat` in an overload?
-6. With half of the mounts 70 ms away, does a launch on a pinned tree of 100,000 files end within 30 s, and do savers notice, also when a leader is paused and a rack is lost?
+6. Written down after that run: it found 22,000 goroutines at a mutex inside one shard's lock. Does an overload end sooner without that mutex? Both locks take turns in one run, three times each.
+7. With half of the mounts 70 ms away, does a launch on a pinned tree of 100,000 files end within 30 s, and do savers notice, also when a leader is paused and a rack is lost?
    Do the three failures that appear only at scale stay away: a paused client at a snapshot, a storm of clones, and the trimming of many snapshots?
 
 ## The machines and the load
