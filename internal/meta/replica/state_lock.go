@@ -1,60 +1,69 @@
 package replica
 
-import "sync/atomic"
+import "sync"
 
-// writerWaits is taken from the count of readers while a writer has the lock, or waits only for the readers that have it.
-const writerWaits = 1 << 30
-
-// stateLock is a lock for readers and writers, who take turns. It works like a sync.RWMutex, but waits on channels. A reader of rot
-// keeps it while it waits for the network (read_rot.go), and a simulation's clock would not go on while others wait on a sync.RWMutex.
-//
-// Readers must share no mutex here, as they would with a sync.Cond. In an overload thousands wake at once, and
-// each commit would wait until they had passed that mutex one by one (journal/turmoil.md).
+// stateLock is a lock for readers and writers, who take turns. A reader of rot keeps it while it waits for the
+// network (read_rot.go). A simulation's clock goes on while others wait on a sync.Cond, but not on a sync.RWMutex.
 type stateLock struct {
-	readers atomic.Int32 // Those that have the lock or wait for it.
-	leaving atomic.Int32 // Those that the writer waits for.
-
-	writer   chan struct{} // Full from Lock to Unlock.
-	drained  chan struct{} // The last of those that leave tells the writer.
-	admitted chan struct{} // One for each reader that has come during a write. They take no memory.
+	mu               sync.Mutex
+	written, drained sync.Cond
+	writing          bool   // A writer has the lock, or waits only for the readers that have it.
+	writes           uint64 // How many have ended.
+	readers, queued  int
 }
 
 func newStateLock() *stateLock {
-	return &stateLock{writer: make(chan struct{}, 1), drained: make(chan struct{}, 1), admitted: make(chan struct{}, writerWaits)}
+	l := &stateLock{}
+	l.written.L, l.drained.L = &l.mu, &l.mu
+	return l
 }
 
 func (l *stateLock) Lock() {
-	l.writer <- struct{}{}
-	if inside := l.readers.Add(-writerWaits) + writerWaits; inside != 0 && l.leaving.Add(inside) != 0 {
-		<-l.drained
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.writing {
+		l.written.Wait()
+	}
+	for l.writing = true; l.readers > 0; {
+		l.drained.Wait()
 	}
 }
 
 // Unlock gives the lock to the readers that wait, so that a busy writer cannot keep them out.
 func (l *stateLock) Unlock() {
-	for range l.readers.Add(writerWaits) {
-		l.admitted <- struct{}{}
-	}
-	<-l.writer
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writing, l.readers, l.queued = false, l.queued, 0
+	l.writes++
+	l.written.Broadcast()
 }
 
 func (l *stateLock) RLock() {
-	if l.readers.Add(1) < 0 {
-		<-l.admitted
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.writing {
+		l.readers++
+		return
+	}
+	l.queued++
+	for writes := l.writes; writes == l.writes; {
+		l.written.Wait()
 	}
 }
 
 func (l *stateLock) TryRLock() bool {
-	for readers := l.readers.Load(); readers >= 0; readers = l.readers.Load() {
-		if l.readers.CompareAndSwap(readers, readers+1) {
-			return true
-		}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.writing {
+		l.readers++
 	}
-	return false
+	return !l.writing
 }
 
 func (l *stateLock) RUnlock() {
-	if l.readers.Add(-1) < 0 && l.leaving.Add(-1) == 0 {
-		l.drained <- struct{}{}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.readers--; l.readers == 0 {
+		l.drained.Signal()
 	}
 }
