@@ -578,6 +578,7 @@ A few of these turned out to be no bugs.
 - [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md)
 - [The copy of a mixed take is safe once its frames have been patched](bug-stamped-copy-of-a-mixed-take-is-safe.md)
 - [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md)
+- [A take accepted a frame with an outsider's bytes](bug-step-across-shards-hides-a-writer.md)
 - [The steps of a path repeated their round trips, most of all in a container after a fence](bug-steps-repeat-their-round-trips.md)
 - [A file that a stopping mount cuts off counts as finished](bug-stopping-mount-finishes-a-cut-file.md)
 - [A mount that ends just after a close leaves the file "still being written"](bug-stopping-mount-overtakes-its-last-release.md)

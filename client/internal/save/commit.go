@@ -153,6 +153,7 @@ func (c *Committer) advanceLocked(n *Inode, ch *writelog.Change, outcome *pb.Out
 	next.Allocated = min(next.Allocated+ch.Written, ch.Size)
 	next.GapEnd = wire.GapEndAfter(next.GapEnd, ch.Kept, ch.GapEnd)
 	next.Mode = wire.ModeAfter(ch.Drop, next.Mode, next.Gid)
+	next.Stamp, next.Acceptance = ch.Stamp, nil
 	n.Advance(next)
 	c.tree.Doubt(n)
 }
