@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -80,3 +81,9 @@ func (h editionsHost) Fetch(ctx context.Context, request *pb.BlobRequest, isTrue
 func (h editionsHost) Blob(ctx context.Context, name warrant.BlobName, fetch func() ([]byte, error)) ([]byte, error) {
 	return h.client.reader.Blob(ctx, name, fetch)
 }
+
+func (h editionsHost) Go(task func(context.Context)) bool {
+	return h.client.conn.Go(func() { task(h.client.ctx) })
+}
+
+func (h editionsHost) RoundTrip() time.Duration { return h.client.router.Node.RoundTrip() }

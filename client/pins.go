@@ -86,6 +86,7 @@ func (c *Client) pinChosen(ctx context.Context, dir Node, find *pb.FindPinReques
 	if err != nil {
 		return Node{}, nil, err
 	}
+	c.editions.NotePin(dir.Ino, sequence)
 	if sequence != choice.Unchanged { // This waits until its shards have it, so that no later write gets in (R2).
 		if _, err := ask(ctx, c, wire.FindPin, realm.Timeline, find); err != nil {
 			release()

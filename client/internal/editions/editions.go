@@ -9,6 +9,7 @@
 //   - An answer is what the shard would have told this client, and no cache can read or forge it (see package warrant).
 //   - There are no errors. After any failure the caller asks the shard, and meets the error there.
 //   - Each read asks a store or a site cache for its pointer, and those give none of a snapshot that has been deleted (wire.EditionTerms).
+//     Only in a pin may it have asked ahead of the read (ahead.go).
 //
 // Nothing here survives a crash. journal/listing-blobs.md has the reasons.
 package editions
@@ -47,6 +48,10 @@ type Host interface {
 	Fetch(ctx context.Context, request *pb.BlobRequest, isTrue func([]byte) bool) ([]byte, error)
 	// Blob returns a blob from the client's own caches, or else has it fetched.
 	Blob(ctx context.Context, name warrant.BlobName, fetch func() ([]byte, error)) ([]byte, error)
+	// Go starts a task, unless the client has stopped. The client ends its context and waits for it.
+	Go(task func(context.Context)) (started bool)
+	// RoundTrip returns that of the link to the servers.
+	RoundTrip() time.Duration
 }
 
 // Reader is safe for concurrent use.
@@ -56,6 +61,8 @@ type Reader struct {
 	mu        sync.Mutex
 	snapshots map[uint64]*snapshot // Those that tasks read.
 	restUntil time.Time
+	histories []*history // The most recently pinned last.
+	ahead     int        // How many calls that ask ahead are under way.
 }
 
 type snapshot struct {
@@ -72,12 +79,25 @@ type edition struct {
 	reply *pb.EditionReply // Nil if the call has failed.
 }
 
-func (e *edition) isPending() bool {
+func isClosed(done <-chan struct{}) bool {
 	select {
-	case <-e.done:
-		return false
-	default:
+	case <-done:
 		return true
+	default:
+		return false
+	}
+}
+
+// awaitClosed reports false if the context has ended first.
+func awaitClosed(ctx context.Context, done <-chan struct{}) bool {
+	if isClosed(done) { // A mount takes a call of ctx.Done as the sign that its request has to wait.
+		return true
+	}
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 
@@ -126,7 +146,7 @@ func (r *Reader) Read(ctx context.Context, era, sequence uint64, shard realm.Sha
 		return false
 	}
 	began := time.Now()
-	answer, err := r.ask(ctx, e.reply, questionOf(request))
+	answer, err := r.ask(ctx, sequence, shard, e, questionOf(request))
 	if err != nil && ctx.Err() == nil {
 		r.noteFailure(sequence, shard, e, err, time.Since(began))
 	}
@@ -161,7 +181,7 @@ func (r *Reader) edition(ctx context.Context, era, sequence uint64, shard realm.
 		return nil
 	}
 	e, now := s.editions[shard], time.Now()
-	isNew := e == nil || e.era != era || !e.isPending() && (e.reply == nil || now.Sub(e.asked) >= editionLife)
+	isNew := e == nil || e.era != era || isClosed(e.done) && (e.reply == nil || now.Sub(e.asked) >= editionLife)
 	if s.used = now; isNew {
 		e = &edition{era: era, asked: now, done: make(chan struct{})}
 		s.editions[shard] = e
@@ -177,12 +197,8 @@ func (r *Reader) edition(ctx context.Context, era, sequence uint64, shard realm.
 		}
 		return e
 	}
-	if e.isPending() { // A mount takes a call of ctx.Done as the sign that its request has to wait.
-		select {
-		case <-e.done:
-		case <-ctx.Done():
-			return nil
-		}
+	if !awaitClosed(ctx, e.done) {
+		return nil
 	}
 	return e
 }
@@ -198,25 +214,40 @@ func (r *Reader) noteFailure(sequence uint64, shard realm.Shard, e *edition, err
 }
 
 // ask returns the encoded reply to a question.
-func (r *Reader) ask(ctx context.Context, in *pb.EditionReply, question *pb.Question) ([]byte, error) {
+func (r *Reader) ask(ctx context.Context, sequence uint64, shard realm.Shard, e *edition, question *pb.Question) ([]byte, error) {
 	encoded, err := proto.Marshal(question)
 	if err != nil {
 		return nil, err
 	}
-	key, pointer := warrant.EditionKey(in.Key), &pb.Pointer{}
-	request := &pb.BlobRequest{Edition: in.Edition, Question: key.SealQuestion(encoded)}
-	encoded, _, err = r.fetch(ctx, request, func(sealed []byte) ([]byte, bool) { return key.OpenPointer(in.AttestKey, request, sealed) })
-	if err == nil {
-		err = proto.Unmarshal(encoded, pointer)
+	request := requestFor(e.reply, encoded)
+	var pointer *pb.Pointer
+	if call := r.noteQuestion(sequence, shard, e, string(encoded)); call != nil {
+		pointer, err = call.await(ctx)
+	} else {
+		pointer, err = r.fetchPointer(ctx, e.reply, request)
 	}
 	if err != nil || len(pointer.BlobKey) != len(warrant.BlobKey{}) {
-		return pointer.Answer, err
+		return pointer.GetAnswer(), err
 	}
 	packed, err := r.follow(ctx, request, warrant.BlobKey(pointer.BlobKey))
 	if err != nil {
 		return nil, err
 	}
 	return wire.UnpackAnswer(packed)
+}
+
+// requestFor returns the request for an encoded question's pointer.
+func requestFor(in *pb.EditionReply, question []byte) *pb.BlobRequest {
+	return &pb.BlobRequest{Edition: in.Edition, Question: warrant.EditionKey(in.Key).SealQuestion(question)}
+}
+
+func (r *Reader) fetchPointer(ctx context.Context, in *pb.EditionReply, request *pb.BlobRequest) (*pb.Pointer, error) {
+	key, pointer := warrant.EditionKey(in.Key), &pb.Pointer{}
+	encoded, _, err := r.fetch(ctx, request, func(sealed []byte) ([]byte, bool) { return key.OpenPointer(in.AttestKey, request, sealed) })
+	if err != nil {
+		return nil, err
+	}
+	return pointer, proto.Unmarshal(encoded, pointer)
 }
 
 // follow returns the packed answer in the blob to which a request's pointer has led.
