@@ -87,6 +87,37 @@ That ends at 35 MB for a pin of this tree, once every name has been asked, which
 
 A subtree also names the directories that it has left out for their size, so that nobody asks for those by themselves. In the test that spares one call of two for each such directory.
 
+## After a publish
+
+On [10,000 real mounts](where-the-time-goes.md), a task's 390 calls for listings took 3.1 s of its 4.2, one after another, and the next pin needed them all again.
+The simulation shows the same: 266 calls at home, now that subtrees name the large directories, and 264 after one new file. A distant mount makes 192, and then 98.
+Unchanged blobs are not fetched again. But a pointer belongs to one snapshot, and only a pointer says that its blob is unchanged.
+
+**The least.** After a publish a mount must learn what has changed: one round trip to each shard, side by side, and bytes for the change alone.
+When cold, it cannot know the next name before the program gives it. So it waits once for each name (0.14 MB), once for each directory (8.4 MB), or fetches what it may never need.
+
+| Option | Verdict |
+|---|---|
+| Ask which inodes have changed, as a shared question, and carry the rest of the cache over | Only this reaches the least. But `ChangedInodes` needs the older snapshot, which a mount lets go as it takes the next pin, and a change that it missed would be a wrong answer. Not built. |
+| Ask all of the last pin's questions in one | One call for each shard. But no two mounts that read different files would share it: 10,000 times 88 KB from the metas, where all names together are 35 MB. Not built. |
+| Ask them all side by side, as soon as the pin is taken | A task that reads other files would make twice the calls. Not built. |
+| **Each question that a task repeats earns four more of them, up to 16 at once** | Chosen. The questions, and so the sharing, are as before, and no answer crosses from one snapshot to another. |
+| When cold and distant, ask ahead for the pointers of the large directories that a subtree names | It would spare nearly half of the 192 waits. But each wrong guess has the shard read a directory, and the task's own questions queue behind it. Not built. |
+
+A task looks at 260 random files among 100 directories of 300. Each row follows a publish of one file. The time is simulated, so it has no CPU in it.
+All links have the same delay, also those from the stores to the metas, and no other mount has asked before. So each wait takes at least two round trips.
+
+| The task reads | At 4 ms: calls | Seconds | At 70 ms: calls | Seconds |
+|---|--:|--:|--:|--:|
+| On a cold mount | 266 → 266 | 2.12 → 2.12 | 192 → 192 | 30.6 → 30.8 |
+| The same files again | 264 → 264 | 2.11 → **0.17** | 98 → 98 | 17.0 → **1.5** |
+| The same, in another order | 264 → 264 | 2.10 → 0.28 | 98 → 98 | 16.3 → 1.8 |
+| Other files | 264 → **284** | 2.12 → 2.12 | 106 → **112** | 17.7 → 4.4 |
+
+**The price** is the last row's calls, and at most 3 MiB for each of eight pinned directories. A launch that is bound by processors gains nothing, since the calls are as many.
+Sixteen times the calls at once could fill the stores' queues until they give up after 3 s, and send the mounts to the shards. So one answer that is half a second late ends the asking ahead in that pin.
+That limit comes from reasoning: no farm has run with it.
+
 ## Wrong guesses
 
 - That a named snapshot could be listed ahead, as a pin is. A task then read a file after the snapshot's deletion, which a test of the mounts forbids. Only pins are.
@@ -96,6 +127,6 @@ A subtree also names the directories that it has left out for their size, so tha
 ## What stands in the way
 
 - **Each new pin has the shard read every directory that a distant task enters,** to learn that its blob is the same: 3 s for this tree, once. No record says that a directory and all its files are unchanged.
-- **Single lookups wait one after another, and are made again after each publish.** On [10,000 real mounts](../docs/scale.md), 390 of them took 3.1 s of a task's 4.2, and 26 s behind a proxy that was taking large writes.
-  That was before subtrees named the large directories, which should take about 90 away. A mount could ask a new pin, side by side, for the names that it used in the last one. That was not built.
+- **Single lookups are made again after each publish,** and those of names that are new to a mount wait one after another. On [10,000 real mounts](../docs/scale.md), 390 of them took 26 s behind a proxy that was taking large writes.
+  A mount keeps to its proxy however slow that is.
 - **A cold site pays two round trips for a blob,** where a subtree took one, and one for each shard's key.

@@ -144,7 +144,7 @@ The second run had 247, all in readings of snapshots. It was stopped before 242 
 - **The metas manage about 4,000 to 5,000 saves a second.** A save makes 13 calls to them, half for its path. At 350 a second they exchange 23,000 messages of Raft for 1,000 commits.
   In an overload, renewals come too late, and mounts then ask for the top directories one by one, at a single shard. That last step is by inference.
 - **Tasks read one file at a time through one proxy.** They should leave a proxy that is far slower than its fellows.
-- **A task in a large tree makes 390 calls for listings,** one after another, and makes them all again after a publish. The stores then get 131,000 a second.
+- **A task in a large tree makes 390 calls for listings,** one after another, and makes them all again after a publish. The stores then get 131,000 a second. Since these runs, a mount makes those that repeat [side by side](listing-blobs.md#after-a-publish).
 - **A launch needs more client machines** to show the servers' limit. Nothing ran at 70 ms, with frames of 10 MB or more, or on full stores.
 
 ## What went wrong in measuring
