@@ -82,8 +82,13 @@ func (h editionsHost) Blob(ctx context.Context, name warrant.BlobName, fetch fun
 	return h.client.reader.Blob(ctx, name, fetch)
 }
 
-func (h editionsHost) Go(task func(context.Context)) bool {
-	return h.client.conn.Go(func() { task(h.client.ctx) })
+func (h editionsHost) Go(task func(context.Context)) {
+	c := h.client
+	c.mu.Lock()
+	started := c.conn.Go(func() { task(c.ctx) })
+	if c.mu.Unlock(); !started {
+		task(c.ctx)
+	}
 }
 
 func (h editionsHost) RoundTrip() time.Duration { return h.client.router.Node.RoundTrip() }

@@ -91,6 +91,8 @@ func forecastsFrom(asked map[realm.Shard][]string) map[realm.Shard]*forecast {
 
 // noteQuestion remembers what a task asks, and returns the call that has asked it ahead, or nil.
 func (r *Reader) noteQuestion(sequence uint64, shard realm.Shard, e *edition, question string) *early {
+	var calls []func(context.Context)
+	defer func() { r.start(calls) }()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := slices.IndexFunc(r.histories, func(h *history) bool { return h.sequence == sequence })
@@ -109,7 +111,7 @@ func (r *Reader) noteQuestion(sequence uint64, shard realm.Shard, e *edition, qu
 	if isRepeat {
 		delete(f.early, question)
 		f.credit += aheadPerRepeat
-		r.askAheadLocked(h, shard, e)
+		calls = r.nextCallsLocked(h, shard, e)
 	}
 	if call == nil || call.edition != e {
 		return nil
@@ -117,24 +119,30 @@ func (r *Reader) noteQuestion(sequence uint64, shard realm.Shard, e *edition, qu
 	return call
 }
 
-// askAheadLocked starts as many calls as it may. Each starts further ones when it ends.
-func (r *Reader) askAheadLocked(h *history, shard realm.Shard, e *edition) {
+// start must not be called with Reader.mu, which comes after the host's lock.
+func (r *Reader) start(calls []func(context.Context)) {
+	for _, call := range calls {
+		r.host.Go(call)
+	}
+}
+
+// nextCallsLocked returns as many calls as may ask ahead now, which the caller must start. Each starts further ones when it ends.
+func (r *Reader) nextCallsLocked(h *history, shard realm.Shard, e *edition) (calls []func(context.Context)) {
 	for f := h.forecasts[shard]; f.credit > 0 && len(f.order) > 0 && r.ahead < maxAhead; f.order = f.order[1:] {
 		question := f.order[0]
 		if call, isOpen := f.early[question]; !isOpen || call != nil {
 			continue
 		}
 		call := &early{edition: e, done: make(chan struct{})}
-		if !r.host.Go(func(ctx context.Context) { r.askAhead(ctx, h, shard, question, call) }) {
-			return
-		}
+		calls = append(calls, func(ctx context.Context) { r.start(r.askAhead(ctx, h, shard, question, call)) })
 		f.early[question], f.credit, r.ahead = call, f.credit-1, r.ahead+1
 	}
+	return calls
 }
 
 // askAhead leaves the blob to the task: that of an unchanged directory is cached, and the others are large.
 // A failure reaches only the task that already waits for this pointer.
-func (r *Reader) askAhead(ctx context.Context, h *history, shard realm.Shard, question string, call *early) {
+func (r *Reader) askAhead(ctx context.Context, h *history, shard realm.Shard, question string, call *early) (next []func(context.Context)) {
 	began, in := time.Now(), call.edition.reply
 	call.pointer, call.err = r.fetchPointer(ctx, in, requestFor(in, []byte(question)))
 	r.mu.Lock()
@@ -147,7 +155,7 @@ func (r *Reader) askAhead(ctx context.Context, h *history, shard realm.Shard, qu
 	if call.err != nil || time.Since(began) > slowAhead+r.host.RoundTrip() {
 		h.stopAsking()
 	}
-	r.askAheadLocked(h, shard, call.edition)
+	return r.nextCallsLocked(h, shard, call.edition)
 }
 
 func (call *early) await(ctx context.Context) (*pb.Pointer, error) {

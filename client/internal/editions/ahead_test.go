@@ -13,10 +13,7 @@ type idleHost struct {
 	tasks int
 }
 
-func (h *idleHost) Go(func(context.Context)) bool {
-	h.tasks++
-	return true
-}
+func (h *idleHost) Go(func(context.Context)) { h.tasks++ }
 
 func TestAskingAheadIsBounded(t *testing.T) {
 	host, e := &idleHost{}, &edition{}

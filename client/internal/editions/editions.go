@@ -48,8 +48,8 @@ type Host interface {
 	Fetch(ctx context.Context, request *pb.BlobRequest, isTrue func([]byte) bool) ([]byte, error)
 	// Blob returns a blob from the client's own caches, or else has it fetched.
 	Blob(ctx context.Context, name warrant.BlobName, fetch func() ([]byte, error)) ([]byte, error)
-	// Go starts a task, unless the client has stopped. The client ends its context and waits for it.
-	Go(task func(context.Context)) (started bool)
+	// Go starts a task, whose context ends when the client stops. If it has stopped, the task runs in the caller's goroutine.
+	Go(task func(context.Context))
 	// RoundTrip returns that of the link to the servers.
 	RoundTrip() time.Duration
 }
