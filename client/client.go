@@ -71,17 +71,23 @@ type Config struct {
 	DirtyBytes  int64  // For writes that are not committed yet; 0 for 64 MiB.
 	// CacheDir, unless it is empty, is a directory on a local disk that also keeps file data that
 	// was read, for this client and for later ones. No other user may be able to change it.
+	// It spares a node from fetching its textures again for each task. It is off by default, since it takes room on a disk
+	// that the operator must choose. Turn it on where a node's inputs outgrow its memory. See journal/disk-cache.md.
 	CacheDir      string
 	CacheDirBytes int64 // The most that it may hold; 0 for 10 GiB.
 	// SiteCaches are the addresses of the caches through which file data is read (see package sitecache). All
-	// clients at a site must spell them alike, in any order.
+	// clients at a site must spell them alike, in any order. Data then crosses the site's link once, and not once for each
+	// client. There are none by default, since near the stores they only add a hop. Name them behind a long or narrow link.
+	// See journal/site-cache.md.
 	SiteCaches []string
 	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
 	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB, or up to 1 MiB for a
 	// small frame that is being closed, if the link has proved fast enough.
 	ForwardAbove int
 	// ReadLeases is the operator's word that this machine's clocks run on while it is paused.
-	// Without it the client relies on no clock.
+	// Without it the client relies on no clock. It spares most calls their round trip, which makes small cached reads
+	// about eight times as fast. It is off by default, since a hypervisor can hide a pause, and reads would then be
+	// stale. Turn it on only on bare metal. See journal/read-leases.md and journal/one-round-trip.md.
 	ReadLeases bool
 	// NoReadLeases makes the client rely on no clock, whatever ReadLeases says. Every call then asks a shard.
 	NoReadLeases bool

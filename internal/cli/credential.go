@@ -29,6 +29,8 @@ const (
 	resolveLimit = 15 * time.Second
 )
 
+// registerCredential adds the flag that turns TLS on, by which servers know who calls them. It is off by default, since it needs
+// an authority. Turn it on for any cluster of several machines or users. It costs about a tenth more CPU (journal/tls.md).
 func registerCredential(cmd *cobra.Command, file *string) {
 	cmd.Flags().StringVar(file, "credential", os.Getenv(credentialVariable), credentialUsage)
 }

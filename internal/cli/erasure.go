@@ -33,6 +33,9 @@ Files, snapshots, clones and rollbacks work as before.`,
 	return cmd
 }
 
+// newEnable turns coding on, which cuts a cold byte's disk space from 3 bytes to between 1.3 and 1.7. It is off by default, since it
+// needs many failure domains, and coding and repair read and write much more. Turn it on once most data is cold.
+// See journal/erasure-coding.md.
 func (f *erasureFlags) newEnable() *cobra.Command {
 	var after time.Duration
 	cmd := &cobra.Command{

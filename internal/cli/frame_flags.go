@@ -39,6 +39,8 @@ func (f *reviewFlags) addTo(flags *pflag.FlagSet, prefix string) {
 		f.since = &text
 		return nil
 	})
+	// This passes a shot whose tasks were requeued. It is off by default, since half of another take looks the same. Turn it on
+	// only if the frames are known to belong together. See journal/verdict-without-guesses.md.
 	flags.BoolVar(&f.mixed, "mixed", false, prefix+"accept frames that have been written again, which may be of several takes")
 	flags.Func("ignore", prefix+"leave out what matches this `PATTERN`; may be repeated", addPatternsTo(&f.ignore))
 	flags.Func("trust", prefix+"take closed files that match this `PATTERN` for whole, if their format cannot be checked; may be repeated", addPatternsTo(&f.trust))

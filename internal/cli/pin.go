@@ -91,7 +91,11 @@ stay, such as a licence server, limit that wait with --leave-after.`,
 	cmd.Flags().StringVar(&ofTake, "take", "", "run a task of the take `SHOT@NAME`")
 	cmd.Flags().StringVar(&task.Frames, "frames", "", "with --take: the `RANGE` that the task delivers; without it, 'realmfs take accept' must follow")
 	cmd.Flags().StringVar(&task.Step, "step", "", "with --take: the `STEP` that the task is of")
+	// This catches a renderer that goes on without a texture. It is off by default, since it also fails tasks that merely look at
+	// a path outside their directories. Turn it on in render wrappers, as a take does. See journal/takes.md.
 	cmd.Flags().BoolVar(&task.Strict, "strict", false, "fail if the command is refused a path that exists")
+	// This ends a task that would wait for ever for a daemon. It is off by default, since the exit status then misses later writes.
+	// Turn it on for commands that start a licence server. See journal/takes.md.
 	cmd.Flags().DurationVar(&task.LeaveAfter, "leave-after", 0, "wait only so long for the processes that the command leaves behind, and let them live")
 	return cmd
 }

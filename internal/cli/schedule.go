@@ -104,6 +104,8 @@ that it took, unless they are held. They are called NAME-DATE-TIME, in UTC.`,
 	flags.Uint32Var(&s.Last, "keep-last", 12, "keep the last `N`,")
 	flags.Uint32Var(&s.Hourly, "keep-hourly", 24, "then one for each of `N` hours,")
 	flags.Uint32Var(&s.Daily, "keep-daily", 7, "then one for each of `N` days")
+	// This spares idle directories their snapshots. It is off by default, since each turn then costs a diff, and leaves no snapshot
+	// of that hour. Turn it on for many directories that seldom change. journal/hidden-snapshots.md has the cost.
 	flags.BoolVar(&s.SkipUnchanged, "skip-unchanged", false, "skip a directory in which nothing has changed since its last")
 	flags.StringVar(&s.Name, "name", "", "what to call the schedule and its snapshots (default auto, auto2 and so on)")
 	_ = cmd.MarkFlagRequired("every")

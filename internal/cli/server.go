@@ -58,6 +58,8 @@ func (f *serverFlags) network() (*transport.Network, error) {
 	return network, network.CheckRole(credential.Server)
 }
 
+// registerInsecure adds a flag that spares a cluster its credentials, and about a tenth of its CPU (journal/tls.md). It is off by
+// default, since whoever reaches a port is then an administrator. Turn it on only on a network where all are trusted.
 func registerInsecure(cmd *cobra.Command, insecure *bool) {
 	cmd.Flags().BoolVar(insecure, "insecure", false, "serve everybody without TLS, beyond loopback too, for a network on which all are trusted")
 }

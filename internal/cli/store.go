@@ -62,6 +62,8 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	flags.register(cmd, "`HOST:PORT,...` of some of the meta nodes")
 	cmd.Flags().StringVar(&domain, "domain", "", "the `NAME` of what may fail with this store, such as its rack; case and spaces do not count (default: its host)")
 	cmd.Flags().Var(&capacity, "capacity", "use only this much of the disk, such as 500G")
+	// This keeps the index from competing with the data for seeks, a gain that has not been measured. It is off by default, since
+	// it needs a second disk. Turn it on for stores on spinning disks. See journal/index-on-another-disk.md.
 	cmd.Flags().StringVar(&index, "index", "", "keep the index under this existing `DIR` on an SSD, which stores may share (default: with the data)")
 	return cmd
 }

@@ -81,6 +81,8 @@ with its removals, even without --delete. Meanwhile nobody else can change DESTI
 	registerWorkers(cmd, &options.Workers)
 	flags.BoolVar(&remove, "delete", false, "remove what DESTINATION has and SOURCE lacks")
 	flags.BoolVarP(&options.DryRun, "dry-run", "n", false, "only list what would be added, replaced, changed or removed")
+	// This finds changes that kept a file's size and time. It is off by default, since it reads both trees whole. Turn it on to
+	// verify a copy. See journal/sync.md.
 	flags.BoolVar(&checksum, "checksum", false, "compare the contents of all files, even where size and time agree")
 	flags.StringVar((*string)(&options.ReadBack), "read-back", "auto", "always, never, or auto: all but large files in realmfs, which its stores check")
 	flags.DurationVar(&every, "progress", 2*time.Second, "print the progress this often, or never if 0")
