@@ -3,6 +3,9 @@
 The journal has one file for each [design decision](#decisions), with the options, their numbers and the wrong guesses, and one for each [bug](#bugs).
 Figures and paths are as they were then. [The manual](../docs/README.md) has the present ones.
 
+The work of level 4 came after bd3f0ca6, and its history was lost: it is the one commit 0143481b. A hash from between those two only labels an intermediate build, and is not in the history.
+Code that such a build had and the tree lacks, such as a trial, a probe or its script, is gone. Its entry is all that is left of it.
+
 ## Start here
 
 1. [Why a commit was added](why-a-commit.md): why CephFS's design alone cannot keep the five promises.
@@ -117,10 +120,10 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Saves take turns](taking-turns.md)
 - [What a create or a rename must wait for](order-of-calls.md)
 - [The tail of a save](the-tail-of-a-save.md)
-- [Several readers](several-readers.md), and [where the round stands against level 3](against-level-3.md)
+- [Several readers](several-readers.md), and [the figures of level 4, against level 3](against-level-3.md)
 - [Answering from the writer's core](answering-from-the-writers-core.md)
-- [Designs that are built, and not in the product](waiting-designs.md): [a gate for small writes](gate.md), [a cheaper apply](cheaper-apply.md), [a journal for Raft](raft-journal.md), and [slow and lost leaders](slow-and-lost-leaders.md)
-- [Designs that are built, and not in the product](waiting-designs.md): [a gate for small writes](gate.md), [early lookups](early-lookups.md), [a cheaper apply](cheaper-apply.md), and [a journal for Raft](raft-journal.md)
+- [Designs that were built, and are not in the product](waiting-designs.md): [a gate for small writes](gate.md), and [a journal for Raft](raft-journal.md)
+- [A cheaper apply](cheaper-apply.md)
 - [Fewer steps in a save](fewer-steps-in-a-save.md)
 - [The calls of a small file](kept-leases.md)
 - [Lookups without the followers](lookups-in-a-term.md)

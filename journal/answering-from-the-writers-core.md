@@ -1,6 +1,6 @@
 # Answering from the writer's core
 
-**This gained nothing, and is not in the product.** Its code is `internal/mount/courier` at `c93a3c10`, with tests.
+**This gained nothing, and is not in the product.** Its code, which had tests, is lost.
 
 **Problem** On the virtual machines with AMD cores on which we measure, a WRITE of 4 KiB takes about 22 µs while writer and reader happen to share a core, and [80 to 90 in a burst](several-readers.md).
 The mount's own part has a median of 40 µs there, and the two largest items in its profile are switching tasks and waking them. On an Intel machine a write takes 22 µs either way.

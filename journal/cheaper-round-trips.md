@@ -47,7 +47,7 @@ The later build also has [several readers](several-readers.md), which we did not
 
 ## Where a task stands
 
-`MOUNTS=2 SCALE=0.2 scripts/compare DIR tasks` on the quiet machine, three rounds, in ms. The earlier build is `dd0bc4e9`. Commit `1495a9f3` has the later one, with a switch for [loans](lending-attributes.md), and other work of that day.
+`MOUNTS=2 SCALE=0.2 scripts/compare DIR tasks` on the quiet machine, three rounds, in ms. The earlier build is `dd0bc4e9`. The later one is `1495a9f3`, which had a switch for [loans](lending-attributes.md), and other work of that day.
 
 | | First task | Second and third | Their median over MooseFS's | The aim |
 |---|---|---|--:|--:|

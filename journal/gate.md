@@ -1,6 +1,6 @@
 # Small writes behind a gate
 
-This was built and measured, and is [left out of the product](#decision). [Its commits](waiting-designs.md) are in the history.
+This was built and measured, and is [left out of the product](#decision). [Its code is lost](waiting-designs.md).
 
 **Problem** Renderers write frames in pieces of 4 to 30 KB, and each costs a FUSE request. 400 KB in 4 KiB writes take 98.
 Of all that was tried on `burst`, only letting those writes pass through to a memfd halved its p99. But nothing can refuse a write to a memfd, bound it, or tell what it has changed.
@@ -41,14 +41,14 @@ And a writer that has passed the attributes already, a **straggler**, must ask u
 
 ## State
 
-It works, behind `--gather-writes`, which is off. It has not been merged. **It takes a quarter off the p99 of `burst`, and it cannot be the default under today's semantics.**
+It worked, behind `--gather-writes`, and was not merged. **It takes a quarter off the p99 of `burst`, and it cannot be the default under today's semantics.**
 
 | Where | What |
 |---|---|
 | `internal/mount/gate` | The second connection, the gates and the rounds. Its comment has the invariants. |
 | `internal/mount/gates.go` | Which opens get a gate, later opens, and writing through. The other hooks call `awaitEarlierWrites` or `drain`. |
 | `client/internal/save/gate.go` | Admission at the opening, and logging without a wait. `writelog/together.go` keeps a round in one step, ahead of later renames. |
-| `internal/lab/e2e/mounts/gates_test.go` | 21 cases on real mounts. `REALMFS_GATHER_WRITES=1` turns the switch on for any other test, and for `scripts/compare`. |
+| `internal/lab/e2e/mounts/gates_test.go` | 21 cases on real mounts. `REALMFS_GATHER_WRITES=1` turned the switch on for any other test, and for `scripts/compare`. |
 
 ## What it gains by itself
 
@@ -66,7 +66,7 @@ A quiet machine with 32 cores and Linux 6.18, default mounts, `SCALE=0.3 scripts
 The difference in `burst` is within the noise, and `plain-burst` is worse. The 98 writes themselves take 0.4 ms, near the 0.34 of a memfd.
 A gated save has five further requests: a GETXATTR, the question, two SETATTRs in the round, and one that empties the back file. Large writes also pay a further copy.
 
-Those runs lacked two things that the memfd had. Gated saves did not take turns yet, and `O_RDWR` had no gate. Commit 08187734 has the turns, and with `REALMFS_TRIAL=rdwr` it gates `O_RDWR` unsafely.
+Those runs lacked two things that the memfd had. Gated saves did not take turns yet, and `O_RDWR` had no gate. The build 08187734 had the turns, and a switch that gated `O_RDWR` unsafely.
 On another such machine, with `SCALE=0.2`, three rounds in turn:
 
 | p99 of `burst` | | Median over MooseFS's |

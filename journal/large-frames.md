@@ -3,7 +3,7 @@
 **Target** 24 MiB in OpenEXR's writes at a third of MooseFS's time, and one frame that fills 10 Gbit/s. **Both are missed.** It took 89, 102 and 101 ms, against 190, 200 and 218: about half.
 
 All figures are from quiet virtual machines with 32 AMD cores, six stores on one disk, and a default mount. Each table is from one machine, in three rounds, in ms.
-Commit `2fc2a700` has every switch, and `scripts/trial-frames` and `scripts/trial-writes`, which run them.
+The build `2fc2a700` had a switch for each trial. Those switches, and the scripts that ran them, are lost.
 
 ## The roofline
 

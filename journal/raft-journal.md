@@ -1,6 +1,6 @@
 # A journal in front of the Raft log
 
-This is [not in the product yet](waiting-designs.md).
+This is not in the product, and [its code is lost](waiting-designs.md).
 
 **State:** built and tested by its author, a developer (a model). Nobody else has checked it, and it misses its target.
 
@@ -36,7 +36,7 @@ The last three rows are alternatives. All but the first have [the cheaper apply]
 
 Within each run the plain file gains 1 to 9% of the processor time, `O_DIRECT` 8 to 16%, and AIO 23 to 27%, of which the kernel's workers take back about a fifth.
 **None of them shortens a lone save by more than the runs differ.** Busy metas gain little: 330 µs for a create without a journal, 328 with the plain one, and 313 with AIO.
-The two trials are in commit 720233da, behind `REALMFS_TRIAL`. They have no tests, and AIO there is hidden from the disk's watchdog.
+The two trials were in the build 720233da, behind a switch. They had no tests, and AIO there was hidden from the disk's watchdog.
 
 **Our wrong guess** was that the two hand-overs to Pebble's goroutine were the cost. They are 2.4 of the 30 switches. Eight more come from any call that blocks, for which Go hands its processor to another thread.
 

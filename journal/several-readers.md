@@ -13,7 +13,7 @@ Requests of different threads could always overlap. But nobody waits for a RELEA
 
 ## Each change's gain
 
-A quiet virtual machine with 32 AMD cores, four default mounts, and the burst's rate held for 3 s: `scripts/trace-burst PROGRAM --burst 1 --rate 350 --duration 3s`, at commit `dcafa71b`, which has the probes and all the variants.
+A quiet virtual machine with 32 AMD cores, four default mounts, and the burst's rate held for 3 s: `burst` with `--burst 1 --rate 350 --duration 3s`. The build was `dcafa71b`, whose probes and variants are lost.
 The variants took turns, and each round had another seed. The two columns are from two machines. "Met" is the mean gap between two writes of a frame, if the device had another request meanwhile.
 
 | p99 save, ms | First machine | Second | Met, µs |
@@ -35,7 +35,7 @@ The slowest 2.5% waited 13 ms for a turn and now 3.5, and 9 for a directory's lo
 ## The whole scenarios
 
 A third machine of that kind, four default mounts, a fresh cluster for each run, and three rounds in turn. Both columns of realmfs are `9edf7b94`, the first with the old reader put back. No answer was wrong.
-A run has about 1,000 saves, so its p99.9 is the longest or the second longest. The script is `scripts/try-readers` at `c93a3c10`.
+A run has about 1,000 saves, so its p99.9 is the longest or the second longest.
 
 | ms | One reader | **Several** | MooseFS |
 |---|---|---|---|

@@ -31,7 +31,7 @@ Tried, or measured, and left:
 
 A whole run then took 26 minutes, with a warm cache and some other load in its first half: 36 s to build, 943 s for the first two phases together, and 565 s for the fault tests.
 
-Commit f804d6c0 runs the fault tests without the detector four at a time, each on eight cores of its own, which would spare about six minutes. Four of them passed alone on four cores, and used 1.9 to 2.5.
+The build f804d6c0 ran the fault tests without the detector four at a time, each on eight cores of its own, which would spare about six minutes. Four of them passed alone on four cores, and used 1.9 to 2.5.
 We did not take it: they would share the disk and the caches, and their loads do less on fewer cores.
 
 Our first guess was that ten scripts at once would do on any machine. On four cores under the detector, `crashed-takes.sh` then ran into its limit.

@@ -13,7 +13,7 @@ All figures are in ms, from quiet virtual machines with 32 cores and one disk, t
 ## Where the time goes
 
 Probes recorded each system call of the benchmark, each request of the kernel, each call, sync and pause of the collector, and when each entry of the log was cut, sent and answered.
-They are in commit `9e2e8c56`, with `scripts/trace-burst` and `scripts/trace-saves`, and are not in the product. We did not use Go's execution tracer, which cannot see a caller that waits in the kernel.
+They were in the build `9e2e8c56`, and are lost, with their scripts. We did not use Go's execution tracer, which cannot see a caller that waits in the kernel.
 
 Means of the slowest 2.5% of 1,101 saves, three runs. Those include the second of warming up. Nine in ten are saves by rename, and two in three write 4 KiB at a time.
 
@@ -89,8 +89,8 @@ We had first suspected the search of a closing process's mappings, which took at
 
 1. Make small writes cheap, for `O_RDWR` too. That shortens the turns, and with them every wait in the tables above.
 2. Take the round trips out from under the directory's lock. What is left of the line there is those, and each call's own commit.
-3. Turns that files on one shard share, and no turns at all, have since [gained nothing](several-readers.md). Commit `1737749a` has both, as `REALMFS_TRIAL=shared` and `noturns`.
-   It also has the probes, and a passthrough for small writes (`REALMFS_GATHER_WRITES=1`). Run `scripts/trace-burst PROGRAM --burst 1 --rate 350 --duration 4s`.
+3. Turns that files on one shard share, and no turns at all, have since [gained nothing](several-readers.md). The build `1737749a` had both.
+   It also had the probes, and a passthrough for small writes. The load was `burst` with `--burst 1 --rate 350 --duration 4s`.
 
 We built none of these three ideas, since the trace gives them little of this tail:
 

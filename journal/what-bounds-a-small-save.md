@@ -4,7 +4,7 @@
 A save takes [six round trips](retracing-a-rename.md). This entry says where the rest goes.
 
 All times are from quiet virtual machines with 32 cores and one disk, through default mounts, in three runs with the variants in turn. "Before" is `b948df68`. Other work on reads and writes of the same day is not in them.
-The trials are in commit `9d2b3663`, behind `REALMFS_TRIAL`, with `scripts/probe`, which times each system call. They are not in the product.
+The trials were in the build `9d2b3663`, with a script that timed each system call. They are not in the product, and their code is lost.
 
 ## Where the time goes
 
