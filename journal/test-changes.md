@@ -1687,3 +1687,14 @@ In 24 runs we listed the stripes, and wiped four stores that shared none whereve
 Stores 1 to 4 shared none in 1 of 124 runs, though we compute 1 in 2,000. The other counts were spread as computed.
 The test now wipes stores 1 to 4 if they share a stripe, and otherwise takes store 5 in place of one. Its assertions are the same.
 `TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator` and `TestGivenUpStripesHoldUpNoLaterRepair` had the same flaw, at a computed 1 in 5,000 and 1 in 8,000, and choose their stores in the same way.
+
+## Two scripts that came near their limit
+
+A script of `TestMountsRunScripts` has 180 s. Under the race detector, on seven busy cores, the whole test took 127 s. CI has recorded 209 s for it, so its scripts take about 1.6 times as long there.
+
+| Script | What was wrong | Why its successor is as strict |
+|---|---|---|
+| crashed-takes.sh | It played its shots in turn, which took 90 s. With delays injected into the mounts, on an overloaded machine, it ran into the limit. | It plays the same shots, three at a time, and waits for the status of each. That takes 51 s. |
+| frame-ranges.sh | Each of ten snapshots waits until three looks in a row find the frame mended. The sum of those waits is random, and has no bound: five runs took 50 to 79 s. | The race is the same for a minute, and for as long as the first snapshot has not been taken. All ten must still hold the whole frame. It no longer demands that the other nine are lucky in time. |
+
+We first ran the ten commands of frame-ranges.sh side by side. Their looks slowed each other down, and two runs took 51 and 67 s.

@@ -21,9 +21,9 @@ play() {
     done
   done
 }
-# judged VERDICT LAYOUT STEP... plays a new shot, and checks it and its copy, which has no snapshots. The step "since" gives that flag.
-judged() {
-  local shot=$2${BASH_LINENO[0]} top report step since=
+# judge VERDICT LAYOUT STEP... plays a new shot, and checks it and its copy, which has no snapshots. The step "since" gives that flag.
+judge() {
+  local shot=$2${BASH_LINENO[1]} top report step since=
   for step in "${@:3}"; do
     if [[ $step == since ]]; then since=--since=@$(date +%s.%N); else play "$shot" "$step"; fi
   done
@@ -34,6 +34,13 @@ judged() {
     report=$(realmfs snapshot frames "$top" look ${since:+"$since"} --json 2>&1) || true
     [[ $report == *"\"verdict\": \"$1\""* ]] || { echo "$top is not $1: $report"; false; }
   done
+}
+# judged does that in the background, for three shots at a time.
+judging=()
+judged() {
+  judge "$@" &
+  judging+=($!)
+  ((${#judging[@]} <= 2)) || wait "${judging[-3]}"
 }
 cd "$A"
 realmfs snapshot range . 1-4
@@ -75,3 +82,5 @@ judged mixed flat save:{1,2,3,4} save:{3,4} since save:{1,2,3,4} snap,save:1
 judged mixed flat save:{1,2,3,4} since die,save:1 save,snap:2 save:3 save,snap:4 save:{1,2}
 judged mixed flat save:{1,2,3,4} since die,save,snap:1 save:{2,3,4} snap,save:1
 judged mixed flat die,save:1 save:{2,3} die,save:4 since die,save:{2,4} save,snap:1 cut,save:3 save:{3,1,2}
+wait "${judging[-2]}"
+wait "${judging[-1]}"

@@ -1,7 +1,12 @@
 # Needs: oiiotool
 oiiotool --pattern noise 320x180 4 -d half -o "$T/frame.exr"
 render() { for n in $(seq "$2" "$3"); do cp "$T/frame.exr" "render/$1.$n.exr"; done; }
-take() { realmfs snapshot create "$@" >/dev/null 2>&1; }
+# take DIR NAME waits for word of the last close.
+take() {
+  local said
+  said=$(realmfs snapshot create "$@" 2>&1)
+  [[ $said != *'still being written'* ]] || { rmdir "$1/.snap/$2"; take "$@"; }
+}
 mkdir -p "$A/shot/render"
 cd "$A/shot"
 
@@ -54,14 +59,16 @@ realmfs snapshot create . linked-within --when-complete --range 1001-1024 --mixe
 is '. has no frame range.' realmfs snapshot range . inherit
 
 # A frame is spoilt and mended over and over, so that the live tree often looks complete
-# just before a snapshot that is not.
+# just before a snapshot that is not. Each snapshot waits for a lucky look, and ten may take any time.
+# So the frame stays mended once a minute has passed and the first snapshot has been taken.
 mkdir "$A/race"
 cd "$A/race"
 realmfs snapshot range . 1
 cp "$T/frame.exr" .good
 head -c 999 .good >.bad
 touch "$T/racing"
-while [[ -e $T/racing ]]; do
+SECONDS=0
+while [[ -e $T/racing ]] && [[ $SECONDS -lt 60 || ! -e .snap/1 ]]; do
   ln -f .bad 1.exr
   ln -f .good 1.exr
 done &
