@@ -1698,3 +1698,15 @@ A script of `TestMountsRunScripts` has 180 s. Under the race detector, on seven 
 | frame-ranges.sh | Each of ten snapshots waits until three looks in a row find the frame mended. The sum of those waits is random, and has no bound: five runs took 50 to 79 s. | The race is the same for a minute, and for as long as the first snapshot has not been taken. All ten must still hold the whole frame. It no longer demands that the other nine are lucky in time. |
 
 We first ran the ten commands of frame-ranges.sh side by side. Their looks slowed each other down, and two runs took 51 and 67 s.
+
+## Tests that raced word of a close
+
+The kernel tells a mount of a file's last close after `close` has returned, so a snapshot just afterwards [may have the file as being written](../docs/safe-to-review.md).
+We built a mount that handles each such request 100 to 300 ms late, and ran the tests of real clusters on it. These failed. Each now first waits until the file counts as finished, and then has the same checks.
+
+| Test | What it took for granted |
+|---|---|
+| frame-ranges.sh | A frame that `truncate` has cut short is closed in the next snapshot. |
+| frames.sh | The frames that were just written are, in two places. It still demands at once that an open frame shows. |
+| `TestAFencedNodesHalfFrameArrivesUnfinished` | The frame that was rendered again is. |
+| `TestPinnedTasks` | Two pins just after a save share one snapshot. |

@@ -363,6 +363,12 @@ func TestAFencedNodesHalfFrameArrivesUnfinished(t *testing.T) {
 	refused(t, "not kept: frame: unfinished", s.first, s.disk+"/exported")
 
 	check(t, os.WriteFile(s.first+"/frame", []byte("whole"), 0o644))
+	labtest.Eventually(t, time.Minute, func() error { // A snapshot just after the close may still have the file as being written.
+		if isUnfinished(t, frame.Name()) {
+			return errors.New("the frame that was rendered again stays unfinished")
+		}
+		return nil
+	})
 	if syncEqual(t, s.snapshot(t, "whole"), s.second); isUnfinished(t, s.second+"/.snap/whole/frame") {
 		t.Error("the frame that was rendered again counts as unfinished")
 	}

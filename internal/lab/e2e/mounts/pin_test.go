@@ -65,6 +65,7 @@ func TestPinnedTasks(t *testing.T) {
 	check(t, os.MkdirAll(assets+"/textures", 0o755))
 	check(t, os.Mkdir(out, 0o755))
 	write(t, assets+"/textures/t", "texture")
+	wantUnfinishedIn(t, assets+"/textures", false) // Or word of the close could change the tree between two pins.
 
 	t.Run("a warm task reads with no server", func(t *testing.T) {
 		line := fmt.Sprintf("test -e %[1]s/missing || cat %[1]s/textures/t", assets)
