@@ -1710,3 +1710,8 @@ We built a mount that handles each such request 100 to 300 ms late, and ran the 
 | frames.sh | The frames that were just written are, in two places. It still demands at once that an open frame shows. |
 | `TestAFencedNodesHalfFrameArrivesUnfinished` | The frame that was rendered again is. |
 | `TestPinnedTasks` | Two pins just after a save share one snapshot. |
+
+## `TestAMountThatCountsNoCallsAsksAtEveryStep`
+
+It took for granted that the kernel keeps the directories which it has made. If the kernel forgets them, they get [loans of their attributes](lending-attributes.md), and a walk rightly goes on without a count.
+While something on the machine dropped the kernel's caches twice a second, 4 of 19 runs failed. The test now holds the last directory open, and has the same checks.

@@ -52,6 +52,7 @@ func (k kernelInode) raise(size uint64) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		thread.Store(int64(unix.Gettid()))
+		k.node.mapped.Lengthened()
 		k.fs.kernel.Lengthen(k.node.Number, size)
 	}, func() bool { return caller.OwnWritevAwaitsAPage(int(thread.Load())) })
 }

@@ -665,6 +665,7 @@ A few of these turned out to be no bugs.
 - [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md)
 - [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md)
 - [A recovery served half of a directory that had been rolled back by its name](bug-torn-rollback-by-name-is-missed.md)
+- [A truncation passed a mapped write, if the mount had raised the kernel's size during the one before](bug-truncation-passes-a-store-after-a-rise.md)
 - [A mount without a trusted clock took two system calls for one](bug-two-calls-are-taken-for-one.md)
 - [Ordinary spellings on the command line gave other results](bug-typed-input-is-misread.md)
 - [An unlock hung for ever if a fence came while it saved mapped pages](bug-unlock-hangs-after-a-fence.md)

@@ -212,6 +212,13 @@ func (f *File) Truncated() {
 	f.keptSince = f.drops
 }
 
+// Lengthened comes before the kernel is given a greater size. A truncation that then finds its own size there drops no page, whatever Truncated has noted.
+func (f *File) Lengthened() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.keptSince = 0
+}
+
 // DropAll calls a function that drops all of the file's pages.
 func (f *File) DropAll(drop func()) {
 	f.mu.Lock()

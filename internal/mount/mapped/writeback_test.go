@@ -63,3 +63,15 @@ func TestAWriteBackUndoesNoOtherChange(t *testing.T) {
 		})
 	}
 }
+
+func TestAPageMayOutlastATruncationWhoseSizeTheKernelIsGivenMeanwhile(t *testing.T) {
+	var f File
+	f.Open()
+	f.Filled(0, pageOf("..."), 1)
+	if f.Truncated(); len(f.PagesBelow(spans.PageSize)) != 0 {
+		t.Error("a page that the kernel drops may have mapped writes")
+	}
+	if f.Lengthened(); len(f.PagesBelow(spans.PageSize)) != 1 {
+		t.Error("the next truncation would pass over a page that the kernel has kept")
+	}
+}

@@ -271,6 +271,8 @@ func TestAMountThatCountsNoCallsAsksAtEveryStep(t *testing.T) {
 	const depth = 20
 	d, path := dirs{cluster.MountPath(0), cluster.MountPath(1)}, strings.Repeat("/d", depth)
 	check(t, os.MkdirAll(d.b+path, 0o755))
+	// Directories that the kernel has forgotten would get loans of their attributes, with which a walk goes on.
+	open(t, d.b+path, os.O_RDONLY)
 	for range 3 { // The first ones bring the leases.
 		if reads := shardReads(t, d.b, func() { check(t, unix.Stat(d.b+path, new(unix.Stat_t))) }); reads <= depth {
 			t.Errorf("a path of %d steps took %d reads", depth, reads)
