@@ -1710,6 +1710,9 @@ We built a mount that handles each such request 100 to 300 ms late, and ran the 
 | frames.sh | The frames that were just written are, in two places. It still demands at once that an open frame shows. |
 | `TestAFencedNodesHalfFrameArrivesUnfinished` | The frame that was rendered again is. |
 | `TestPinnedTasks` | Two pins just after a save share one snapshot. |
+| `testUnfinished` of `TestSync` | Each file that it has just closed is closed in the next snapshot. |
+| `testSyncKeeps` | A refused sync keeps no snapshot, though the destination's new file may still be being written. |
+| pipeline.py | Its snapshot has finished frames. After a rollback to that, it waits without a limit for one of them. |
 
 ## `TestAMountThatCountsNoCallsAsksAtEveryStep`
 

@@ -129,6 +129,7 @@ func testTransferTakenOver(t *testing.T, s neighbours) {
 
 func testSyncKeeps(t *testing.T, s neighbours) {
 	shell(t, s.elsewhere, `echo mine >extra`)
+	awaitFinished(t, s.second+"/extra")
 	refused(t, "--delete", s.first+"/.snap/b", s.second)
 	wantSnapshots(t, s.second, "a", "a")
 	shell(t, s.elsewhere, `rm extra; echo mine >shot/still`)

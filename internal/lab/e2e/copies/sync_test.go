@@ -271,6 +271,7 @@ func testUnfinished(t *testing.T, s sites) {
 	check(t, err)
 	_, err = frame.WriteString("half")
 	check(t, err, frame.Sync())
+	awaitFinished(t, s.first+"/done")
 	send("first", "shot/frame")
 	check(t, os.Rename(s.first+"/shot", s.first+"/moved"))
 	send("untouched", "moved/frame")
@@ -278,8 +279,10 @@ func testUnfinished(t *testing.T, s sites) {
 	check(t, err, frame.Close())
 	_, err = again.WriteString("take 2")
 	check(t, err, again.Sync())
+	awaitFinished(t, s.first+"/moved/frame")
 	send("other", "done")
 	check(t, again.Close())
+	awaitFinished(t, s.first+"/done")
 	send("last", "")
 }
 
@@ -340,6 +343,17 @@ func isUnfinished(t *testing.T, file string) bool {
 	return names[path.Base(file)]
 }
 
+// awaitFinished waits for word of a close. A snapshot before that has the file as being written.
+func awaitFinished(t *testing.T, file string) {
+	t.Helper()
+	labtest.Eventually(t, time.Minute, func() error {
+		if isUnfinished(t, file) {
+			return errors.New(file + " stays unfinished")
+		}
+		return nil
+	})
+}
+
 func TestAFencedNodesHalfFrameArrivesUnfinished(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Mounts: 2})
@@ -363,12 +377,7 @@ func TestAFencedNodesHalfFrameArrivesUnfinished(t *testing.T) {
 	refused(t, "not kept: frame: unfinished", s.first, s.disk+"/exported")
 
 	check(t, os.WriteFile(s.first+"/frame", []byte("whole"), 0o644))
-	labtest.Eventually(t, time.Minute, func() error { // A snapshot just after the close may still have the file as being written.
-		if isUnfinished(t, frame.Name()) {
-			return errors.New("the frame that was rendered again stays unfinished")
-		}
-		return nil
-	})
+	awaitFinished(t, frame.Name())
 	if syncEqual(t, s.snapshot(t, "whole"), s.second); isUnfinished(t, s.second+"/.snap/whole/frame") {
 		t.Error("the frame that was rendered again counts as unfinished")
 	}

@@ -67,6 +67,7 @@ def check_snapshots() -> None:
         snapshots.create_when_complete(plain, name, frames="1-4", timeout=timedelta(0))
     shutil.copy(look, plain / "p.1.png")
     shutil.copy(look, plain / "p.4.png")
+    snapshots.delete(plain, snapshots.create_when_complete(plain, "closed", frames="1,4").name)  # Word of a close takes a moment.
     first = snapshots.create(plain, name)
     assert first.path.is_dir() and began <= first.created <= datetime.now(timezone.utc), first
     verdict = snapshots.check(plain, name, frames="1-4")
