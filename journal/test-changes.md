@@ -1712,6 +1712,7 @@ We built a mount that handles each such request 100 to 300 ms late, and ran the 
 | `TestPinnedTasks` | Two pins just after a save share one snapshot. |
 | `testUnfinished` of `TestSync` | Each file that it has just closed is closed in the next snapshot. |
 | `testSyncKeeps` | A refused sync keeps no snapshot, though the destination's new file may still be being written. |
+| `TestRandomChangesArriveWhole` | The files of a round are closed in its snapshot. A copy to a local disk refuses them otherwise. |
 | pipeline.py | Its snapshot has finished frames. After a rollback to that, it waits without a limit for one of them. |
 
 ## `TestAMountThatCountsNoCallsAsksAtEveryStep`

@@ -4,8 +4,10 @@ package copies
 
 import (
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -26,6 +28,12 @@ func TestRandomChangesArriveWhole(t *testing.T) {
 				for range 5 + a.random.IntN(30) {
 					a.change()
 				}
+				check(t, filepath.WalkDir(a.top, func(path string, entry fs.DirEntry, err error) error {
+					if err == nil && entry.Type().IsRegular() {
+						awaitFinished(t, path)
+					}
+					return err
+				}))
 				name := fmt.Sprint("round", round)
 				snapshot := a.top + "/.snap/" + name
 				check(t, os.Mkdir(snapshot, 0o755))
