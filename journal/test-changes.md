@@ -1710,3 +1710,12 @@ We built a mount that handles each such request 100 to 300 ms late, and ran the 
 | frames.sh | The frames that were just written are, in two places. It still demands at once that an open frame shows. |
 | `TestAFencedNodesHalfFrameArrivesUnfinished` | The frame that was rendered again is. |
 | `TestPinnedTasks` | Two pins just after a save share one snapshot. |
+| `testUnfinished` of `TestSync` | Each file that it has just closed is closed in the next snapshot. |
+| `testSyncKeeps` | A refused sync keeps no snapshot, though the destination's new file may still be being written. |
+| `TestRandomChangesArriveWhole` | The files of a round are closed in its snapshot. A copy to a local disk refuses them otherwise. |
+| pipeline.py | Its snapshot has finished frames. After a rollback to that, it waits without a limit for one of them. |
+
+## `TestAMountThatCountsNoCallsAsksAtEveryStep`
+
+It took for granted that the kernel keeps the directories which it has made. If the kernel forgets them, they get [loans of their attributes](lending-attributes.md), and a walk rightly goes on without a count.
+While something on the machine dropped the kernel's caches twice a second, 4 of 19 runs failed. The test now holds the last directory open, and has the same checks.
