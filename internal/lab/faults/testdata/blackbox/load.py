@@ -217,7 +217,7 @@ def read_snapshot(mount, tree, name, way):
         if way == ".snap":
             entry.update(task.read_tree(f"{path}/.snap/{name}", some_names(tree)))
         else:
-            entry.update(json.loads(command(mount, "pin", "--strict", f"{path}@{name}", "--", *TASK, "read", path, *some_names(tree))))
+            entry.update(json.loads(command(mount, "pin", f"{path}@{name}", "--", *TASK, "read", path, *some_names(tree))))
 
 
 def review(pattern):
@@ -237,7 +237,7 @@ def review(pattern):
             elif dice < 0.4:
                 with recorded("reading", first, tree=tree, way="pin") as entry:
                     path = f"{top(first)}/{tree}"
-                    entry.update(json.loads(command(first, "pin", "--strict", path, "--", *TASK, "read", path, *some_names(tree))))
+                    entry.update(json.loads(command(first, "pin", path, "--", *TASK, "read", path, *some_names(tree))))
             elif dice < 0.55 and kept:
                 read_snapshot(first, *rng.choice(kept), "named pin")
             else:
@@ -255,7 +255,7 @@ def review(pattern):
 def delete_under_a_task(first, second, tree, name):
     """The stores and the caches have the snapshot's listings from the first mount's task. The second has read none."""
     path = f"{top(second)}/{tree}"
-    waiting = start(second, "pin", "--strict", f"{path}@{name}", "--", *TASK, "wait", path, "a/f1")
+    waiting = start(second, "pin", f"{path}@{name}", "--", *TASK, "wait", path, "a/f1")
     try:
         is_ready = waiting.stdout.readline()
         with recorded("deletion", first, tree=tree, name=name):
