@@ -147,6 +147,15 @@ class Tree:
     def close(self, path):
         self.step("close", path, {}, self.open.pop(path))
 
+    def show(self, chance):
+        """Has another client take a snapshot straight after a confirmation."""
+        if rng.random() < chance and self.names is SMALL:
+            other, name = rng.choice([m for m in MOUNTS if m != self.mount]), f"other-{self.steps}"
+            with contextlib.suppress(Failed):
+                with recorded("moment", other, tree=self.name, name=name):
+                    os.mkdir(f"{top(other)}/{self.name}/.snap/{name}")
+                read_snapshot(other, self.name, name, ".snap")
+
     def populate(self):
         for name in "", "a", "b", "c":
             self.step("mkdir", name, {}, True)
@@ -174,8 +183,10 @@ class Tree:
             self.step("truncate", path, {path: self.files[path][:size].ljust(size, b"\0")}, size=size)
         elif dice < 0.7:
             self.step("sync", path, {}, self.open[path])
+            self.show(0.2)
         elif dice < 0.98:
             self.close(path)
+            self.show(0.05)
         else:  # A snapshot holds the unconfirmed writes of the client that asks.
             name = f"own-{self.steps}-{rng.getrandbits(32)}"
             with recorded("moment", self.mount, tree=self.name, name=name, at_least=self.steps):
