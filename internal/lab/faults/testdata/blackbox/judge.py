@@ -69,8 +69,8 @@ class Judge:
         for e in (e for e in self.record if "error" not in e):
             if e["kind"] == "late reading":
                 self.counts["readings after a deletion"] += 1
-                if e["status"] == 0:
-                    self.breaks("N14", "a task read a deleted snapshot that its mount had never read", e)
+                if e["status"] == 0 or e["answer"] != '"ESTALE"' and not self.is_excused(e):
+                    self.breaks("N14", "a task's first lookup in a deleted snapshot should give ESTALE, and fail it", e)
             if e["kind"] != "reading":
                 continue
             self.counts["readings by " + e["way"]] += 1

@@ -23,6 +23,7 @@ FRESH, TASK = FARM["mounts"], [sys.executable, "-S", "-B", task.__file__]
 rng, log = random.Random(f"{FARM['seed']} {ME}"), open(f"{DIR}/record/{ME}.jsonl", "w", buffering=1)
 SMALL = [f"{d}/f{k}" for d in "abc" for k in range(3)]
 LARGE = [f"{d}/f{k}" for d, count in (("a", 300), ("b", 40), ("c", 3)) for k in range(count)]
+ASKED = "a/f1"  # Every reader looks it up first.
 FRAMES = 1, 2, 3
 
 
@@ -147,14 +148,13 @@ class Tree:
     def close(self, path):
         self.step("close", path, {}, self.open.pop(path))
 
-    def show(self, chance):
+    def show(self):
         """Has another client take a snapshot straight after a confirmation."""
-        if rng.random() < chance and self.names is SMALL:
-            other, name = rng.choice([m for m in MOUNTS if m != self.mount]), f"other-{self.steps}"
-            with contextlib.suppress(Failed):
-                with recorded("moment", other, tree=self.name, name=name):
-                    os.mkdir(f"{top(other)}/{self.name}/.snap/{name}")
-                read_snapshot(other, self.name, name, ".snap")
+        other, name = rng.choice([m for m in MOUNTS if m != self.mount]), f"other-{self.steps}"
+        with contextlib.suppress(Failed):
+            with recorded("moment", other, tree=self.name, name=name):
+                os.mkdir(f"{top(other)}/{self.name}/.snap/{name}")
+            read_snapshot(other, self.name, name, ".snap")
 
     def populate(self):
         for name in "", "a", "b", "c":
@@ -178,15 +178,16 @@ class Tree:
                 self.begin(path)
         elif dice < 0.55:
             self.write(path, 200 if self.names is LARGE else rng.choice([200] * 4 + [9000] * 4 + [400_000, 400_000, 1_500_000]))
+            if dice < 0.05 and self.names is SMALL:
+                self.close(path) if dice < 0.025 else self.step("sync", path, {}, self.open[path])
+                self.show()
         elif dice < 0.62:
             size = rng.randint(0, len(self.files[path]) + 100)
             self.step("truncate", path, {path: self.files[path][:size].ljust(size, b"\0")}, size=size)
         elif dice < 0.7:
             self.step("sync", path, {}, self.open[path])
-            self.show(0.2)
         elif dice < 0.98:
             self.close(path)
-            self.show(0.05)
         else:  # A snapshot holds the unconfirmed writes of the client that asks.
             name = f"own-{self.steps}-{rng.getrandbits(32)}"
             with recorded("moment", self.mount, tree=self.name, name=name, at_least=self.steps):
@@ -219,7 +220,7 @@ def some_tree(pattern):
 
 
 def some_names(tree):
-    return rng.sample(LARGE, 20) + ["a/none"] if tree.startswith("publisher") else rng.sample(SMALL, 3)
+    return [ASKED] + (rng.sample(LARGE, 20) + ["a/none"] if tree.startswith("publisher") else rng.sample(SMALL, 3))
 
 
 def read_snapshot(mount, tree, name, way):
@@ -266,7 +267,7 @@ def review(pattern):
 def delete_under_a_task(first, second, tree, name):
     """The stores and the caches have the snapshot's listings from the first mount's task. The second has read none."""
     path = f"{top(second)}/{tree}"
-    waiting = start(second, "pin", f"{path}@{name}", "--", *TASK, "wait", path, "a/f1")
+    waiting = start(second, "pin", f"{path}@{name}", "--", *TASK, "wait", f"{path}/{ASKED}")
     try:
         is_ready = waiting.stdout.readline()
         with recorded("deletion", first, tree=tree, name=name):
@@ -274,7 +275,7 @@ def delete_under_a_task(first, second, tree, name):
         with recorded("late reading", second, tree=tree, name=name) as entry:
             if not is_ready:
                 finish(waiting)
-            entry.update(said=waiting.communicate("\n")[1][-200:], status=waiting.returncode)
+            entry.update(answer=waiting.communicate("\n")[0].strip(), status=waiting.returncode)
     finally:
         if waiting.returncode is None:
             waiting.communicate("\n")

@@ -1,9 +1,10 @@
 """What runs under `realmfs pin`: a reader of a tree, or a renderer. Each prints one line of JSON at its end.
 
     task.py read TREE [NAME...]         looks the names up, and then reads the whole tree
-    task.py wait TREE [NAME...]         the same, but says "ready" and waits for a line first
+    task.py wait FILE                   says "ready", waits for a line, and looks the file up
     task.py render TREE SHOT TAKE FRAME ID MANNER
 """
+import errno
 import json
 import os
 import re
@@ -83,8 +84,14 @@ def render(tree, shot, take, frame, task, manner):
     return found
 
 
+def look_up_late(path):
+    print("ready", flush=True)
+    sys.stdin.readline()
+    try:
+        return os.stat(path).st_size
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
 if __name__ == "__main__":
-    if sys.argv[1] == "wait":
-        print("ready", flush=True)
-        sys.stdin.readline()
-    print(json.dumps(render(*sys.argv[2:]) if sys.argv[1] == "render" else read_tree(sys.argv[2], sys.argv[3:])))
+    print(json.dumps(dict(read=lambda top, *names: read_tree(top, names), wait=look_up_late, render=render)[sys.argv[1]](*sys.argv[2:])))
