@@ -148,6 +148,11 @@ class Tree:
     def close(self, path):
         self.step("close", path, {}, self.open.pop(path))
 
+    def save_last(self):
+        self.begin("last")
+        self.write("last", 400_000)
+        self.close("last")
+
     def show(self):
         """Has another client take a snapshot straight after a confirmation."""
         other, name = rng.choice([m for m in MOUNTS if m != self.mount]), f"other-{self.steps}"
@@ -203,9 +208,10 @@ def save(make_client, names, pause):
         tree = Tree(make_client(mount), mount, f"{ME}-{count}", names)
         try:
             tree.populate()
-            while running() and (make_client is Mount or rng.random() > 0.002):  # A program of the library is killed now and then.
+            while running() and (make_client is Mount or rng.random() > 0.01):
                 tree.change()
                 time.sleep(rng.uniform(0, pause))
+            tree.save_last()  # A program of the library is killed straight afterwards.
         except Failed:
             time.sleep(0.5)
         tree.client.end()
