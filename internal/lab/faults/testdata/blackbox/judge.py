@@ -31,7 +31,8 @@ class Judge:
         return any(e["start"] < f["end"] + AFTERMATH and (f["how"] == "kill" or f["end"] - f["start"] > FENCE) for f in own)
 
     def errors(self):
-        finishing = next((f for f in self.faults if f["how"] == "finish"), dict(start=0, end=0))
+        never = float("inf") if any(f["how"] == "restart" for f in self.faults) else 0  # Only an upgrade restarts servers.
+        finishing = next((f for f in self.faults if f["how"] == "finish"), dict(start=never, end=never))
         for e in self.record:
             if e["kind"] == "begin" and e["end"] < finishing["start"] and "error" not in e:
                 self.breaks("O19", "a take began below level 4", e)
