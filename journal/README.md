@@ -242,6 +242,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Reading the changes for speed](reading-the-changes-for-speed.md)
 - [A check of pages and callers](check-of-pages-and-callers.md)
 - [A check of fences and backups](check-of-fences-and-backups.md)
+- [A check of level 4](check-of-level-4.md)
 - [Changes to the fault tests and their judge](test-changes.md)
 - [Where the documents of ced2b657 disagreed](documents-that-disagreed.md)
 - [The work that CI refused](refused-work.md)
