@@ -1,7 +1,7 @@
 # A check of level 4
 
 A model that had written none of realmfs had an hour, and five cores of a 32-core machine whose load was 70 to 150 throughout. Other programs used those cores too.
-[reliability.md](../docs/reliability.md) has the verdict on each promise. "Before" below is 0143481b. "Fixed" has the fix of the one bug, and "merged" also the other fixes of that hour and the listings that are asked ahead.
+[reliability.md](../docs/reliability.md) has the verdict on each promise. "Before" below is 0143481b. "Fixed" has at least the fix of the one bug, and "merged" also the other fixes of that hour and the listings that are asked ahead.
 
 ## The promises
 

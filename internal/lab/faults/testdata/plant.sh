@@ -2,7 +2,7 @@
 # Shows that `realmfs torture` can fail. Applies each patch of this directory, or
 # those given, to a copy of the last commit, and tortures the result. A patch
 # starts with a pattern for the promise that it breaks, and the flags of a run
-# that should notice: of `realmfs torture`, or of blackbox/run. Needs root. JOBS says
+# that should notice: of `realmfs torture`, or of blackbox/rig.py. Needs root. JOBS says
 # how many run side by side, and OLD_RELEASE names the program that upgrades start from.
 set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
@@ -22,7 +22,7 @@ plant() {
   flags=("${flags[@]/OLD_RELEASE/${OLD_RELEASE:-}}")
   check=("$work/$name/realmfs" torture)
   if grep -q '^Blackbox: ' "$1"; then
-    check=("$work/$name/internal/lab/faults/testdata/blackbox/run" --program "$work/$name/realmfs")
+    check=("$work/$name/internal/lab/faults/testdata/blackbox/rig.py" --program "$work/$name/realmfs")
   fi
   mkdir "$work/$name"
   git -C "$top" archive HEAD | tar -xC "$work/$name"
