@@ -29,6 +29,12 @@ Another developer [fixed it](fixed/bug-step-across-shards-hides-a-writer.md). Th
 
 It was found only because the judge demands that sound tasks succeed. No run under faults ever showed the wrong acceptance itself.
 
+## What the check missed
+
+Two more wrong answers were in the code that passed, and others found them in the same hour.
+A second reader showed that [an open directory which a rollback takes away lists as empty](fixed/bug-rolled-away-directory-lists-as-empty.md) (S35). A test that failed now and then showed that a truncation could pass a mapped store (B3, S60).
+That reader also showed that a task can copy an old frame out of `.snap` on purpose, so TK10 says less than takes.md first did.
+
 ## Every run
 
 `realmfs torture --duration 0`. "Light" is `--light --scenarios`. None had a violation. The wait is the longest that counted against the limit of 5 s.
@@ -83,11 +89,11 @@ Beside a client that was paused until its fence, snapshots took 28 ms at most. T
 
 Three of those runs, on the code before the fix, also showed the real bug, as TK6.
 
-All 38 older patches still apply. Each of 23 was run once, with its own options.
+All 38 older patches still apply. Each of 25 was run once, with its own options.
 
-- **Caught, 23:** p1-close-does-not-wait, p4-store-does-not-sync, store-never-clones, pin-misses-a-link, pin-hides-lost-writes, pin-goes-under-its-task, pin-hides-a-failed-read, kept-lease-is-forgotten, walk-never-ends, frames-are-not-marked, p3-trim-drops-entries, p3-only-first-link, r16-leases-survive, r16-copies-are-not-counted, punch-leaves-a-byte, rollback-leaves-an-acl, purge-overlooks-a-hold, mirror-overwrites-a-change, audit-forgets-at-restart, holds-expire, schedules-stop-at-failover, backup-keeps-no-data, new-owner-is-not-shown.
+- **Caught, 25:** p1-close-does-not-wait, p4-store-does-not-sync, store-never-clones, pin-misses-a-link, pin-hides-lost-writes, pin-goes-under-its-task, pin-hides-a-failed-read, kept-lease-is-forgotten, walk-never-ends, frames-are-not-marked, p3-trim-drops-entries, p3-only-first-link, r16-leases-survive, r16-copies-are-not-counted, punch-leaves-a-byte, rollback-leaves-an-acl, purge-overlooks-a-hold, mirror-overwrites-a-change, audit-forgets-at-restart, holds-expire, schedules-stop-at-failover, backup-keeps-no-data, new-owner-is-not-shown, p2-log-overtaken, p4-meta-trusts-its-disk.
 - **Missed:** none.
-- **Not tried, for lack of time:** drain-does-not-wait, p1-loss-is-silent, p1-snapshot-does-not-wait, p1-snapshot-takes-effect-late, p2-log-overtaken, p2-split-interleaved-writes, p4-meta-trusts-its-disk, p5-fence-after-20s, p5-fence-after-55s, p5-snapshot-waits-for-writers, quotas-are-not-loaded, quotas-miss-moves, r16-reader-sees-half, r16-snapshot-holds-half, revocation-spares-connections.
+- **Not tried, for lack of time:** drain-does-not-wait, p1-loss-is-silent, p1-snapshot-does-not-wait, p1-snapshot-takes-effect-late, p2-split-interleaved-writes, p5-fence-after-20s, p5-fence-after-55s, p5-snapshot-waits-for-writers, quotas-are-not-loaded, quotas-miss-moves, r16-reader-sees-half, r16-snapshot-holds-half, revocation-spares-connections.
 
 ## Leads
 
