@@ -1719,3 +1719,35 @@ We built a mount that handles each such request 100 to 300 ms late, and ran the 
 
 It took for granted that the kernel keeps the directories which it has made. If the kernel forgets them, they get [loans of their attributes](lending-attributes.md), and a walk rightly goes on without a count.
 While something on the machine dropped the kernel's caches twice a second, 4 of 19 runs failed. The test now holds the last directory open, and has the same checks.
+
+## The rig, the judge and the benchmark since bd3f0ca6, by file
+
+A second reader (a model), who wrote none of it, read the diff of `internal/lab/faults`, `history` and `bench`. No limit, round, seed or rule of the judge has changed. Two things are **looser in effect**.
+
+| File | What changed | Verdict |
+|---|---|---|
+| faults/run.go, final.go | The last steps have the same two minutes, and say where they wait. The audit has up to six readers. | **Looser as a bound on speed:** on five cores it takes 7 s, where it took 21. No promise names that speed, a hang still fails, and each reading keeps its 5 s. |
+| faults/run.go, rig.go, remount.go | The load has the pid namespace that one mount had, so a remount enters none. | **Looser:** no mount of the rig is blind to its callers, or untraced. In CI only the calls by io_uring take those paths under faults. |
+| history/load/audit.go, readers.go, calls.go | `Audit` has moved, reads on all mounts at once, and walks to each snapshot once. | Each mount reads the same names, and the live tree first. The load's own readings still walk for each file. |
+| history/load/load.go | The comment of `Readers` | The same. |
+| history/load/pins.go | A task prints the process id that `/proc` has, and not `$$`. | The same. The two differ in the load's namespace. |
+| history/load/scenarios.go | It wants "complete" for "safe". | The same. Answers are compared whole. |
+| history/judge_delays.go, judge.go | The report names the longest waits. More calls are looked at for that. | As strict. Both limits and their excuses are the same. |
+| bench/job.go, catalog.go | A job can have a catalog. | The same without one, which is the default. |
+| sim/cluster.go, simnet/call.go, faults_test.go | A new option, a new hook and `TestLargeScale` | Only new tests use them. |
+| The planted bugs of `faults` and `sim` | Paths and context | Each plants the same mistake. They were read, and not run. |
+
+Each of the 85 tests of bd3f0ca6 whose names have gone has an entry above. Of the 19 reproducers that have gone, 18 have a test in their bug's file.
+The other is `open-waits-for-a-stalled-truncation-after-a-chmod`, which has [its entry](#one-inode-for-an-open-file).
+
+## A second reading of the last changes
+
+A second reader (a model), who wrote none of them, read each against its diff.
+
+| Change | Verdict |
+|---|---|
+| [Wiped stores that shared no stripe](#wiped-stores-that-shared-no-stripe) | As strict. The old tests took for granted what a random placement does not promise. As many stores are wiped, and the tests fail if no choice of them shares a stripe. |
+| [Two scripts that came near their limit](#two-scripts-that-came-near-their-limit) | crashed-takes.sh is as strict. frame-ranges.sh was wrong to wait without a bound. Its successor is **slightly looser**, since fewer than ten snapshots may meet the race on a slow machine. By its author's runs, it caught a planted unchecked draft 3 times of 3. |
+| [Tests that raced word of a close](#tests-that-raced-word-of-a-close) | As strict, all eight. Only the set-up waits, and a file that never counts as finished still fails each. |
+| [`TestAMountThatCountsNoCallsAsksAtEveryStep`](#testamountthatcountsnocallsasksateverystep) | As strict. It has the same depth and bound, and the open directory only keeps the kernel from forgetting the path. |
+| pin-does-not-wait-for-shards.patch | Only a line of context. It plants the same mistake. |
