@@ -1,6 +1,6 @@
 # A check of level 4
 
-A model that had written none of realmfs had an hour, and five cores of a 32-core machine whose load was 70 to 150 throughout. Other programs used those cores too.
+A model that had written none of realmfs had an hour, and five cores of a 32-core machine whose load was mostly 70 to 150. Other programs used those cores too.
 [reliability.md](../docs/reliability.md) has the verdict on each promise. "Before" below is 0143481b. "Fixed" has at least the fix of the one bug, and "merged" also the other fixes of that hour and the listings that are asked ahead.
 
 ## The promises
@@ -31,8 +31,8 @@ It was found only because the judge demands that sound tasks succeed. No run und
 
 ## What the check missed
 
-Two more wrong answers were in the code that passed, and others found them in the same hour.
-A second reader showed that [an open directory which a rollback takes away lists as empty](fixed/bug-rolled-away-directory-lists-as-empty.md) (S35). A test that failed now and then showed that a truncation could pass a mapped store (B3, S60).
+Two more wrong answers were in the code that passed, and others found them in the same hour. No run above had the second one's fix.
+A second reader showed that [an open directory which a rollback takes away lists as empty](fixed/bug-rolled-away-directory-lists-as-empty.md) (S35). A test that failed now and then showed that [a truncation could pass a mapped store](fixed/bug-truncation-passes-a-store-after-a-rise.md) (B3, S60).
 That reader also showed that a task can copy an old frame out of `.snap` on purpose, so TK10 says less than takes.md first did.
 
 ## Every run
@@ -52,6 +52,8 @@ That reader also showed that a task can copy an old frame out of `.snap` on purp
 | Merged | Light, TLS, operator, harsh, 4 metas | drain, grey, meta-drain, early-mount, backups | 103 | 48 | 101 | 0.7 | 106 |
 | Merged | Light, site, erasure, disk cache, tasks | storm, remount-faults, forced-recovery | 104 | 50 | 94 | 2.0 | 97 |
 | Merged | No leases | wake, clients, wake | 105 | 16 | 353 | 3.0 | 87 |
+| Merged | Light, from bd3f0ca6 | upgrade | 18539 | 36 | 107 | 1.1 | 57 |
+| Merged | Light, from bd3f0ca6 | upgrade-kills | 18539 | 38 | 107 | 0.2 | 37 |
 
 The black-box check. Its load was made stricter after the fifth run and the sixth, as the planted bugs below tell.
 
@@ -66,8 +68,9 @@ The black-box check. Its load was made stricter after the fifth run and the sixt
 | Merged | TLS, 12 stores, a fence | 21806 | 13 | 19,045 | 1,966 | 223 | Passed |
 | Merged | TLS, from bd3f0ca6 | 14392 | 39 | 30,518 | 3,309 | 180 | Passed |
 | Merged | Leases | 14392 | 12 | 9,415 | 709 | 85 | Passed |
+| Merged | TLS, from bd3f0ca6 | 19194 | 32 | 15,194 | 1,451 | 81 | Passed. At a load of 145, with four clusters on the five cores, one tree took 80 s to read. |
 
-`blackbox/directed.py` has 82 checks of takes without faults. Before the fix 5 fail, and after it none, in two runs. A draft had 81, with the same outcome.
+`blackbox/directed.py` has 82 checks of takes without faults. Before the fix 5 fail, and after it none, in three runs. A draft had 81, with the same outcome.
 A tidier draft passed before the fix too, since it wrote to the frame first and to the other shards second. So that order matters.
 
 **The brief's three failures** were tried only in small: `realmfs farm` with TLS, 12 stores and 40 clients, on the fixed code, at a load of 85 to 120. It had no violation.
@@ -89,11 +92,11 @@ Beside a client that was paused until its fence, snapshots took 28 ms at most. T
 
 Three of those runs, on the code before the fix, also showed the real bug, as TK6.
 
-All 38 older patches still apply. Each of 25 was run once, with its own options.
+All 38 older patches still apply. Each of 26 was run once, with its own options.
 
 - **Caught, 25:** p1-close-does-not-wait, p4-store-does-not-sync, store-never-clones, pin-misses-a-link, pin-hides-lost-writes, pin-goes-under-its-task, pin-hides-a-failed-read, kept-lease-is-forgotten, walk-never-ends, frames-are-not-marked, p3-trim-drops-entries, p3-only-first-link, r16-leases-survive, r16-copies-are-not-counted, punch-leaves-a-byte, rollback-leaves-an-acl, purge-overlooks-a-hold, mirror-overwrites-a-change, audit-forgets-at-restart, holds-expire, schedules-stop-at-failover, backup-keeps-no-data, new-owner-is-not-shown, p2-log-overtaken, p4-meta-trusts-its-disk.
-- **Missed:** none.
-- **Not tried, for lack of time:** drain-does-not-wait, p1-loss-is-silent, p1-snapshot-does-not-wait, p1-snapshot-takes-effect-late, p2-split-interleaved-writes, p5-fence-after-20s, p5-fence-after-55s, p5-snapshot-waits-for-writers, quotas-are-not-loaded, quotas-miss-moves, r16-reader-sees-half, r16-snapshot-holds-half, revocation-spares-connections.
+- **Missed:** p1-snapshot-does-not-wait, with two clusters for 90 s at a load of 113. The black-box check then caught it, but only by its deletions (N14). So neither check saw a snapshot return early.
+- **Not tried, for lack of time:** drain-does-not-wait, p1-loss-is-silent, p1-snapshot-takes-effect-late, p2-split-interleaved-writes, p5-fence-after-20s, p5-fence-after-55s, p5-snapshot-waits-for-writers, quotas-are-not-loaded, quotas-miss-moves, r16-reader-sees-half, r16-snapshot-holds-half, revocation-spares-connections.
 
 ## Leads
 
