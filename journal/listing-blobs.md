@@ -127,6 +127,6 @@ That limit comes from reasoning: no farm has run with it.
 ## What stands in the way
 
 - **Each new pin has the shard read every directory that a distant task enters,** to learn that its blob is the same: 3 s for this tree, once. No record says that a directory and all its files are unchanged.
-- **Single lookups are made again after each publish,** and those of names that are new to a mount wait one after another. On [10,000 real mounts](../docs/scale.md), 390 of them took 26 s behind a proxy that was taking large writes.
+- **Single lookups are made again after each publish,** and those of names that are new to a mount wait one after another. On [10,000 real mounts](where-the-time-goes.md), 390 of them took 26 s behind a proxy that was taking large writes.
   A mount keeps to its proxy however slow that is.
 - **A cold site pays two round trips for a blob,** where a subtree took one, and one for each shard's key.

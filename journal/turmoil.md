@@ -38,3 +38,25 @@ A lost leader's groups return after 15 s, not 3. A store of a large cluster need
 **Wrong guesses** That the probes came from mounts without a session. That keeping leaders would do, wherever they happened to be.
 
 **Left** [A farm that starts together with its metas](bug-farm-that-starts-with-its-metas-drowns-them.md).
+
+## A second overload
+
+On [slower machines](where-the-time-goes.md#the-last-table), 70,000 saves in 10 s still changed leaders. When more such overloads followed 30 s apart, the root's shard had nine changes in four minutes, and a save waited for 252 s.
+The metas also reached their limit of 20,000 open files, and turned clients away.
+
+A new leader knows no leases, so each mount drops that shard's part of its cache. Every save under way then asks for the top directory, four at once on a mount, and all wait in the line of that one inode.
+A dump of the root's leader also showed 22,000 goroutines at the mutex inside `stateLock`, which each reader must take again after a `sync.Cond` has woken it.
+
+**Tried** A lock with atomic counts and channels, as `sync.RWMutex` works (`scripts/farm/state_lock.go.txt`). The two took turns under 10,000 mounts, in the order new, old, old, new, old, new.
+
+| | The lock that is kept | Without the mutex |
+|---|--:|--:|
+| Goroutines at that mutex in an overload, in one dump each | 11,000 | 0 |
+| The p99 of 3,500 saves a second, s | 3.5, 2.0, 3.0 | 1.1, 1.7, 2.7 |
+| 70,000 saves were done after, s | 41, 27, 29 | 20, 33, 53 |
+
+**It was not kept.** The queue went, but the overload was no shorter, and leaders changed as before. The burst may gain a tenth, to judge by neighbouring turns, but it drifted by more than that.
+
+**Next** Let leases outlive their leader, or let a mount check its cache in one call. Short of that, a mount's saves could share one `Stat`.
+
+**Wrong guesses** That the `Stat` came from late renewals. That the longest queue in a dump was the bottleneck.

@@ -1,6 +1,7 @@
 # Where the time goes
 
-The main job on 10,000 real mounts, before and after a round of changes. A save of 4 MiB now takes **114 ms, and 380 at the 99th percentile, against a limit of 34**. [The last table](#the-last-table) is the present one.
+The main job on 10,000 real mounts, before and after a round of changes. A save of 4 MiB now takes **200 ms, and 970 at the 99th percentile, against a limit of 61**. On machines whose links were twice as fast it took 114 and 380, against 34.
+**A launch with half of the mounts 70 ms away takes 150 s, where 30 are wanted.** [The last table](#the-last-table) is the present one.
 
 ## The questions
 
@@ -80,7 +81,7 @@ The stores' routine reviews alone were 6,900 calls a second on an empty cluster,
 
 The checker found no wrong answer in 328,000 calls, and 37,511 waits of over 5 s.
 
-## The last table
+## The second table
 
 The later runs had **much better machines,** so only part of the gain is the code's. A round trip took 2 ms, a link carried 290 MiB/s, a disk wrote 373, and the hosts took 4 to 9% of the time. The limits are counted as before.
 
@@ -142,17 +143,116 @@ The second run had 247, all in readings of snapshots. It was stopped before 242 
 | Leaders that stay | [No recovery](turmoil.md) | 63 s for 140,000 saves |
 | Routine reviews are bounded | 6,900 calls a second | Under 1, in the main job's minute |
 | Listings through the stores | Not run: 110 GB from the metas, by reasoning | 20 MiB/s from all the metas, with their other work |
-| No ordinary renewal after a rest | The burst's p99 was 1,126 ms, with 24,000 renewals a second. | **6,767 ms, with 33,000.** Asking a majority of five takes three calls. A slow meta had its part too, and each is one run. |
+| No ordinary renewal after a rest | The burst's p99 was 1,126 ms, with 24,000 renewals a second. | 6,767 ms, with 33,000, in one run with a slow meta. [Taken in turns, the two do not differ.](#four-ways-to-renew) |
+
+## Four ways to renew
+
+**The burst's p99 was the slow host's, and not the renewal's.** A save's path crosses three shards, whose leaders are three metas. Those are a majority of five already.
+So a renewal is three calls, whether it asks a majority or each leader. The traces of 30 mounts on one machine show that. Only a short cut that comes late costs more, since the ordinary renewal then follows it.
+
+On 10,000 mounts, 400 stores and five metas, a trial build changed its way by the clock. Each burst had 3,500 saves of 16 KiB a second, for 10 s. The order was ABCD, BDAC, DCBA.
+
+| | Median, ms | p99, ms | Renewals a second |
+|---|--:|--:|--:|
+| A. The short cut after a rest too, which is kept | 182, 266, 226 | 1,611, 2,211, 2,710 | 23,000 to 26,000 |
+| B. An ordinary renewal after a rest, as before | 249, 313, 351 | 1,494, 1,817, 3,018 | 24,000 to 25,000 |
+| C. No short cut | 325, 335, 553 | 1,855, 2,333, 2,510 | 21,000 |
+| D. A short cut that waits for 0.5 s | 215, 226, 160 | 1,650, 1,962, 3,523 | 24,000 to 25,000 |
+
+In 11 of the 12 bursts, the commonest peer of the slowest 1% was the same meta, mostly for over three quarters of them. Its host took a third of its time, and its core was a fifth slower than the next.
+The p99 rose from burst to burst whatever the way, and so did the metas' writes to disk, from 17 to 28 MiB/s. That drift was not explained. Nothing was changed.
+
+**The `Stat` of an overload follows a change of leader,** and not a late renewal. A new leader knows no leases, so every mount drops what it has of that shard, and each of its saves asks for the top directory again.
+Those wait in one inode's line, which held 10,341 at once and passed 1,500 to 5,200 a second. [turmoil.md](turmoil.md#a-second-overload) has the runs, and a lock that did not help.
+
+## The last table
+
+These machines were **much slower** than the second table's. A round trip took 2.8 ms and a sync 2.0. A link carried 141 MiB/s (68 to 341), and a disk wrote 283. The hosts took 15% of the time, and 60% of the worst one's.
+The limits are counted as before. Each row is from one run of the finished level 4, but for the overloads. Those ran on trial builds of `0143481b`, with 300 and 400 stores.
+
+The launches had 10,080 mounts on 160 machines, **63 to 4 cores**. Half were 70 ms away, behind eight cold site caches. Forty more mounts on two machines saved 70 frames of 16 KiB a second.
+
+| Phase | Limit | Half | 90% | 99% | The last | Up to the 90%, the mean wait was for |
+|---|--:|--:|--:|--:|--:|---|
+| 5,000 snapshots at once, the worst of four | 8 | 1,607 | 2,666 | 2,810 | 3,212 | the timeline 1,019; the path and the listing 497. The best took 1.9 s. Saves waited up to 2.7 s. |
+| 350 saves a second of 16 KiB | 22 | 51 | 113 | 284 | 1,208 | commits 19; the path 14; stores 11; itself 8 |
+| **The main job:** a save | **61** | **200** | 412 | **970** | 5,582 | **stores 129**; the machine itself 42, of which the load's own 19; commits 18; the path 15 |
+| a snapshot | 8 | 85 | 163 | 340 | 1,161 | the timeline 43; the path and the listing 35; itself 8 |
+| a task | 61 | 960 | 2,663 | 6,663 | 10,838 | reads 409; itself 301; paths 98; listings 41; its pin 37 |
+| The main job, with the timeline's leader paused and 25 stores cut off | 61 | 192 | 455 | 1,193 | 3,620 | the same |
+| The burst, all done after 12.3 s | 10 s | 562 | 1,360 | 2,367 | 6,609 | the path 231; commits 187; stores 121 |
+| 7,000 saves a second of 16 KiB, the best of three, done after 27 s | 10 s | 7.7 s | 17 s | 21 s | 25 s | the path 4.9 s; commits 1.2 s. The others were done after 29 and 41 s. |
+| The same on other machines, with more overloads behind it | 10 s | 21 s | 83 s | 224 s | 252 s | the path 24 s, of which `Stat` 19 |
+| **A cold launch:** at home | 3.6 s | **85 s** | 97 s | 119 s | 143 s | **reads 64 s**; dialling 5.8; listings 5.5; paths 3.2; itself 2.5 |
+| 70 ms away | 46 s | **114 s** | 122 s | 144 s | **150 s** | **the caches 74 s**; itself 20; paths 14 |
+| After a publish, 50 s later: at home | 0.1 s | 46 s | 66 s | 104 s | 174 s | mostly the cold task |
+| 70 ms away | 1 s | 108 s | 129 s | 179 s | 211 s | likewise |
+| After another, with a paused leader and 25 stores cut off: at home | 0.1 s | 21 s | 42 s | 64 s | 158 s | paths 9.1 s; listings 5.5; itself 3.2 |
+| 70 ms away | 1 s | 116 s | 154 s | 159 s | 163 s | paths 35 s; itself 33; the caches 17; listings from the metas 8.9 |
+
+The cold limits are 20 GiB over the stores' links, and the 51 GiB that the caches sent over theirs. The later ones are rough counts of round trips.
+**The later launches are not clean.** No mount had ended its cold task when the second fell due, and each runs one at a time. From its own start, the second task took 9.6 s at home and 44 s away at the median, and up to 129 s. The third took 18 and 53 s.
+The build asks ahead for listings after a publish. What that gains cannot be told from this run.
+
+| % of the time | | Computing | Sending | Waiting for the disk | Taken by the host | Idle | MiB/s in, out | Disk busy |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| The main job | Metas | 22 | 15 | 3 | 15 | 45 | 3, 3 | 48 |
+| | Stores | 24 | 21 | 2 | 15 | 37 | 113, 84 | 24 |
+| | Clients | 23 | 8 | 4 | 15 | 49 | 7, 21 | |
+| The burst | Metas | 48 | 18 | 2 | 7 | 25 | 6, 7 | 39 |
+| | Stores | 24 | 21 | 5 | 18 | 33 | 106, 65 | 33 |
+| | Clients | 30 | 7 | | 13 | 49 | 0, 22 | |
+| The cold launch, for 97 s | Metas | 13 | 13 | 2 | 11 | 61 | 2, 2 | 26 |
+| | Stores | 24 | 11 | 2 | 16 | 48 | 2, 7 | 18 |
+| | Caches | 13 | 17 | | 17 | 54 | 1, 54 | |
+| | Clients at home | 31 | 7 | 39 | 17 | 6 | 3, 0 | |
+| | Clients away | 37 | 12 | 34 | 11 | 6 | 5, 0 | |
+
+A client's wait for a read through its mount counts as one for the disk.
+
+**Why the last were last**
+
+| The slowest 1% of | Why | How it is known |
+|---|---|---|
+| Saves | Slower machines, and waiting for stores | 94 of 210 were on two of the 80 client machines. They waited 988 ms for stores, and 336 for their own machine. |
+| Tasks in the main job | Waiting for one machine of stores | The longest call of 15 of the 22 went to it. Its stores were behind, and fetching copies. |
+| The burst | Waiting for one meta | The longest call of 170 of the 352 went to it. It was the busiest, at 75%. |
+| Cold tasks at home | [One replica group](bug-launch-reads-its-files-from-one-group.md), and a slower machine | The longest call of 49 of the 51 went to three machines of stores, and 24 were on one client machine. |
+| Cold tasks away | Slower machines, and listings from the metas | 50 of the 51 were on three machines. They waited 41 s for those, and 22 s for subtrees from a meta. |
+| Others' saves, cold | The launch's first seconds | All of the slowest fell due in four seconds, and 34 of 36 waited for the timeline's leader. It had a round trip of 450 ms, and handed its groups over. |
+| Others' saves, later | A crowded meta, and then the fault | 35 of 36 fell due in the three seconds before another meta handed over. The longest after that fell due in the six seconds from the pause. |
+
+**Others' saves during the launches.** Their p99 went from 142 ms to 2,254, then 1,306, and 7,448 with the faults. The longest took 4.3, 5.4 and 9.2 s. None failed.
+
+**The three failures that appear only at scale** ran on 4,000 mounts, all near, among the 20,000 snapshots. They saved 350 times a second, and a third of those saves patched a file.
+
+| | What was done | What happened |
+|---|---|---|
+| A snapshot must reach every client | Four snapshots of the whole farm, while every mount held unconfirmed writes | They took 93 ms at the median and at most 495. Every mount had its context within 0.8 s. |
+| A paused one must not stall it | Ten more, while 40 mounts were stopped for 41 s | They took at most 162 ms. All 40 were fenced and no other, and no write was on the wrong side. |
+| Clones must not stall writes | Those snapshots caused 55,000 clones, which is far from millions. | The p99 save was 199 ms before. It was 990 and 500 in the two phases, and 847 in the seconds after the later snapshots. |
+| Trimming must stay cheap | 200 snapshots a second for 20 s, each deleted 10 s later | The p99 save was 256 ms, and 152 afterwards. The backlog was 11,000 to 13,000 at three looks, and 0 some minutes later. |
+
+**The checker,** with its limits as they are and no record of the servers' faults, **passed none of the three runs.** It found no wrong answer and no healthy mount that was fenced.
+
+| Run | Calls by writers | Waits of over 5 s |
+|---|--:|---|
+| The main job | 348,000, and 22,670 snapshots | 11 readings of snapshots, 2 closes in the burst, and 26 last readings of trees. The longest took 12.6 s. |
+| The three failures | 224,000, and 8,006 snapshots | One reading of a snapshot, of 5.1 s |
+| The launches | 30,000, and 47,000 by the others | 11 of the others' calls, as the third launch and its faults began, and 89 last readings |
+
+The launches outlasted their plan, so 1,495 frames were found missing. By the logs, which have whole seconds, none of them was looked for after its task had ended.
 
 ## What stands in the way
 
-- **A save is 3.4 times its limit, and 60% of it is the stores'.** A write of 1 MiB takes a store 33 ms where the link and the disk need 6, with the machine at 41%. A member that is passed the bytes needs 13 ms for them,
-  and the call that passes them takes 37. The difference is probably a queue in the tunnels. That was not traced, and a real network card would settle it.
-- **The metas manage about 4,000 to 5,000 saves a second.** A save makes 13 calls to them, half for its path. At 350 a second they exchange 23,000 messages of Raft for 1,000 commits.
-  In an overload, renewals come too late, and mounts then ask for the top directories one by one, at a single shard. That last step is by inference.
+- **A cold launch at home waits for three stores.** One client published the job's small files, which so lie [in one group](bug-launch-reads-its-files-from-one-group.md).
+- **A distant mount fetches every directory whole.** That is 10 MiB for each task with its files, so eight caches need 46 s at their links' full speed. They reached 38% of that, and mounts gave a cache up 17,000 times.
+  Such a site needs many more caches, or mounts that look names up one by one when their cache is near.
+- **A launch crowds one meta at a time.** Its round trip to its peers then takes 0.4 to 0.7 s, others' saves wait for it, and it hands its groups over. Where that queue forms was not traced.
+- **A save is 3.3 times its limit, and 60% of it is the stores',** on slow machines as on fast ones. A queue in the tunnels is the suspect. That was not traced, and a real network card would settle it.
+- **The metas manage 3,000 to 5,000 saves a second,** by their machines. A save and the removal of an old frame make 13 calls to them, most for their paths. Beyond that leaders change, and [each change costs every mount its leases](turmoil.md#a-second-overload).
 - **Tasks read one file at a time through one proxy.** They should leave a proxy that is far slower than its fellows.
-- **A task in a large tree makes 390 calls for listings,** one after another, and makes them all again after a publish. The stores then get 131,000 a second. Since these runs, a mount makes those that repeat [side by side](listing-blobs.md#after-a-publish).
-- **A launch needs more client machines** to show the servers' limit. Nothing ran at 70 ms, with frames of 10 MB or more, or on full stores.
+- **A task costs its mount's machine a second of a core,** so even 63 mounts to 4 cores need 16 s. Nothing ran with frames of 10 MB or more, or on full stores.
 
 ## What went wrong in measuring
 
@@ -160,4 +260,8 @@ The second run had 247, all in readings of snapshots. It was stopped before 242 
 - The first run on 128 machines never started its mounts, through a mistake in a script, and nobody looked for seven minutes.
 - One run started the mounts together with the servers, by mistake. It found [a bug](bug-farm-that-starts-with-its-metas-drowns-them.md), and nothing else.
 - The first table's calls that stores made to each other were taken for repair. They were proxies' reads.
-- The runs cost 565 core-hours.
+- Overloads that came 30 s apart ran into each other, so they compare nothing. That run's last readings met writers who were still behind, and the checker reported nine of them as wrong.
+  Two were no prefix of a writer's calls, and overlapped those calls. Seven missed a file that they had just listed, in the same seconds, and were not traced. A live tree is not read at one instant.
+- The first launch at 70 ms began before its job was published, and was thrown away. The load makes a directory for each 20 tasks, one after another, and those 1,512 went at **11 to 20 a second** on an idle cluster with 20,000 snapshots. That is not explained.
+- The launches were planned 50 s apart, which assumed the answer.
+- The runs of the first two tables cost 565 core-hours, and the later ones 545.
