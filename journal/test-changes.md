@@ -1740,6 +1740,10 @@ A second reader (a model), who wrote none of it, read the diff of `internal/lab/
 Each of the 85 tests of bd3f0ca6 whose names have gone has an entry above. Of the 19 reproducers that have gone, 18 have a test in their bug's file.
 The other is `open-waits-for-a-stalled-truncation-after-a-chmod`, which has [its entry](#one-inode-for-an-open-file).
 
+## One more open bug without a test
+
+`internal/lab/known/record_test.go` lists the open bugs that no test shows. It gained [a new one](bug-launch-reads-its-files-from-one-group.md), which was seen only on thousands of mounts. No check changed, and no bug lost its test.
+
 ## A second reading of the last changes
 
 A second reader (a model), who wrote none of them, read each against its diff.

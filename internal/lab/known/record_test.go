@@ -32,6 +32,7 @@ func add(set map[string]bool, pattern *regexp.Regexp, text string) {
 // untested lists the open bugs that no test shows. Their files say why.
 var untested = []string{
 	"farm-that-starts-with-its-metas-drowns-them",
+	"launch-reads-its-files-from-one-group",
 	"load-waits-for-an-unreachable-writer",
 	"open-waits-for-a-stalled-truncation-after-a-chmod",
 	"signal-interrupts-a-tasks-attribute-call",
