@@ -1,6 +1,6 @@
 # The release's figures
 
-These are all the runs behind [the manual's tables](../docs/performance.md). `new` is 74f50555, `old` is 5a6ff27 and `first` is 00b31a2. Later commits changed elections and `remount`.
+These are all the runs behind [the tables below](#the-tables-of-that-release), which the manual had. [Level 4 has later ones](against-level-3.md). `new` is 74f50555, `old` is 5a6ff27 and `first` is 00b31a2. Later commits changed elections and `remount`.
 Each table is one call of this, on fresh clusters, on one quiet machine:
 
     AGAINST="old=5a6ff27 first=00b31a2" SYSTEMS="..." SCALE=0.2 SETTLE=0.5 scripts/compare DIR SCENARIO...
@@ -89,3 +89,93 @@ The last two read a warm file of 96 MiB from Python, whose own time brings the r
 
 At 700 saves a second on the quiet machine, the p99 beside a paused store was 0.94, 1.06 and 0.96 of that before. In one run it was 0.93 beside a killed store, and 0.91 during its repair.
 On a busy machine, ENOSPC came 0.32, 0.12 and 0.37 s after a mount was killed.
+
+## The tables of that release
+
+They are the last figures beside CephFS, which was 16.2.15 with one MDS, through ceph-fuse. Its kernel client was not measured.
+
+Times are in ms, and are medians of three alternating rounds. "Leases" and "Default" are a mount's [modes](../docs/caching.md#two-modes).
+These are of ced2b657, since which [saves have become slower, and an unpinned task is hardly faster with leases than without](cost-of-level-3.md). "Last release" is the one before it, and ran with leases.
+
+### Saves in [the main job](../docs/performance.md#the-main-job)
+
+| | MooseFS | CephFS | First version | Last release | Leases | Default | Leases, TLS |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| **p99, in real programs' writes** | 34 | 679 | 622 | 207 | 44 | 91 | 49 |
+| The longest | 42 | 802 | 705 | 321 | 73 | 120 | 83 |
+| p99, in large writes | 15 |  |  | 35 | 23 | 31 |  |
+| The longest | 17 |  |  | 48 | 62 | 57 |  |
+
+With leases, one of the three rounds in large writes had a p99 of 215 ms, for an unknown reason. The mounts with TLS had an administrator's credential, which has no budget.
+
+### [Render tasks](../docs/performance.md#a-render-task)
+
+| | Local disk | MooseFS | CephFS | Last release | Leases | Default | Pinned |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| A first task | 9.8 | 514 | 4,006 | 700 | 623 | 1,467 | 146 |
+| A second | 8.5 | 367 | 1,823 | 415 | 481 | 1,299 | 52 |
+| A third | 11 | 368 | 1,801 | 422 | 445 | 1,280 | 49 |
+
+Starting [`realmfs pin`](../docs/pin.md) and the task's own process adds about 50 ms. Real programs, pinned and with their software on the mount, took this long while the machine's host was busy:
+
+| | Local disk | Cold | Warm |
+|---|--:|--:|--:|
+| Blender, one frame | 1,463 | 3,492 | 1,650 |
+| oiiotool | 740 | 1,858 | 848 |
+| Python with numpy, behind 39 packages | 145 | 553 | 225 |
+
+### One operation at a time
+
+| | Local disk | MooseFS | CephFS | Last release | Leases | Default |
+|---|--:|--:|--:|--:|--:|--:|
+| 24 MiB, saved as an EXR | 14 | 197 | 404 | 229 | 117 | 108 |
+| 1 MiB, saved by rename | 0.8 | 15 | 44 | 28 | 16 | 19 |
+| 16 MiB in 4 KiB writes | 17 | 384 | 1,280 | 895 | 202 | 182 |
+| 120 MiB written | 34 | 276 | 307 | 259 | 251 | 251 |
+| Read on another mount | 14 | 238 | 327 | 112 | 126 | 202 |
+| 600 tiles of a 19 MiB texture, cold | 1.1 | 246 | 509 | 197 | 95 | 258 |
+| Those tiles again | 1.1 | 2.1 | 2.6 | 14 | 17 | 187 |
+| That file in 8 KiB reads, warm | 4.1 | 6.4 | 7.8 | 51 | 63 | 701 |
+| That file mapped, warm | 1.9 | 4.7 | 5.1 | 23 | 15 | 49 |
+| `tar -x` of 300 small files | 13 | 834 | 1,151 | 2,832 | 2,046 | 2,638 |
+| Those files walked, cold | 5.8 | 28 | 2,326 | 144 | 143 | 232 |
+| Those files read, cold | 4.7 | 261 | 609 | 437 | 295 | 622 |
+| Those files removed | 8.6 | 112 | 657 | 733 | 555 | 761 |
+| `rsync -a` of such a tree | 75 | 1,712 | 1,707 | 5,623 | 3,267 | 4,936 |
+| `ls -l` of 2,000 files, cold | 17 | 566 |  | 1,495 | 1,947 | 5,366 |
+
+An empty cell was not measured. No system gave a wrong answer or an error. `ls -l` and the second task were slower than in the last release in every round.
+
+### Targets
+
+A figure is our time over the other's, with leases unless it names a mode. "The peer" is the faster of the two. Figures with a link come from separate runs, on slightly earlier builds.
+
+| Saving | Target | Result | |
+|---|---|---|---|
+| **p99 save over the peer,** in real and in large writes | 0.33 | 1.27, 1.56 | **Missed** |
+| The same over the last release | 0.5 | 0.21, 0.67 | Met, missed |
+| p99 with snapshots, over none | 1.1 | | Unmeasured |
+| An EXR, and 4 KiB writes, over the peer | 0.5 | 0.59, 0.53 | Missed |
+| A save by rename, over the peer | 0.85 | 1.02 | Missed |
+| `tar`, `rsync` and `rm`, over CephFS | 0.75 | 1.78, 1.91, 0.84 | Missed |
+| The default over leases: lone saves and `tar` | 1.3 | 0.90 to 1.29 | Met |
+| The same for the p99s, `rm` and `rsync` | 1.3 | 1.33 to 2.08 | Missed |
+| Servers' CPU for a GiB and for a small file, over the last release | 0.67 | 0.96, 0.66 | Missed, narrowly met |
+| A stream with TLS and a render credential, beside a saver | 1,125 MB/s | [610 to 750](pacing-by-the-disk.md) | Missed |
+| The longest save at 700 a second, if a meta is stopped, and killed | 3 and 5 times the p99 of about 21 ms | [70 to 158, and 68 to 692 ms](lost-leader.md) | Missed |
+| The same if it is paused | 0.7 s | [0.6 to 0.9 s](lost-leader.md) | Met in 3 runs of 5 |
+| p99 while a store is paused, killed or repaired, over before | 1.5 | [0.9 to 1.1](#from-other-runs) | Met; one run for the last two |
+| A snapshot above a rollback of 20,000 names | 0.3 s | [1.5 to 2.2 s](quicker-switch.md) | Missed |
+| ENOSPC on a full cluster, after a mount is killed | 1 s | [0.1 to 0.4 s](#from-other-runs) | Met; up to 10 s beside a paused mount |
+
+| Reading | Target | Result | |
+|---|---|---|---|
+| A warm pinned task, over the local disk | 2.5, and no call but its save's | 4.3, and 39 calls with those of `pin` | Missed |
+| A first pinned task, over the peer | 0.25 | 0.28 | Missed |
+| Pinned and warm, over the local disk: Blender, oiiotool, Python | 1.25 | 1.13, 1.15, 1.55 | Met, met, missed |
+| A first and a warm task without leases, over CephFS | 0.5 | 0.37, 0.71 | Met, missed |
+| The same with leases, over the peer | 0.6 | 1.21, 1.21 | Missed |
+| The same pinned, from Python | 1.5 | 0.92, 0.89 | Met |
+| Cold tiles, over the peer | 0.5 | 0.38 | Met |
+| A cold stream, walk and small files, over the peer | 0.5, and 2 GB/s | 0.53 (1 GB/s), 5.1, 1.13 | Missed |
+| `ls -l` of 200,000 files, over the local disk | 10 | [38, or 7 pinned](roofline-of-reads.md), on a busy machine | Missed |
