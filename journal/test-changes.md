@@ -1755,3 +1755,12 @@ A second reader (a model), who wrote none of them, read each against its diff.
 | [Tests that raced word of a close](#tests-that-raced-word-of-a-close) | As strict, all eight. Only the set-up waits, and a file that never counts as finished still fails each. |
 | [`TestAMountThatCountsNoCallsAsksAtEveryStep`](#testamountthatcountsnocallsasksateverystep) | As strict. It has the same depth and bound, and the open directory only keeps the kernel from forgetting the path. |
 | pin-does-not-wait-for-shards.patch | Only a line of context. It plants the same mistake. |
+
+## The judge of libraries took an empty listing for right
+
+`TestPromisesHoldWithoutReadLeases` failed once after [the fix of rolled-away directories](fixed/bug-rolled-away-directory-lists-as-empty.md): a listing by path got ESTALE.
+The run's record was not kept, so it is inferred that its directory was being removed. The test was wrong for that case. It allowed the wrong answer that the fix ends, and no error in its place.
+
+In `history/judge_library.go`, a listing must now have every name that its directory had for as long as that existed, so a rolled-away one may not list as empty. That is stricter.
+In `history/load/library.go`, ESTALE from the first `getdents` is now an answer, which the judge allows only if the opened directory was removed during the call. That is where it already allowed ENOENT.
+ESTALE from the open, from any other call or for any other directory is still a violation. No limit, timing, workload or seed has changed. Two new stories test the judge.

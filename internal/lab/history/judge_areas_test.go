@@ -31,6 +31,15 @@ func (s *story) overwrite(name string) *Event {
 	return s.publish(Event{Kind: Write, Path: name, Length: s.calls[LibraryArea] + 1})
 }
 
+// rollBackOverNewDir begins a rollback that takes away the directory "new", with its file.
+func (s *story) rollBackOverNewDir() {
+	s.library()
+	s.publish(Event{Kind: Snapshot, Path: ".", Name: "s"})
+	s.publish(Event{Kind: Mkdir, Path: "new"})
+	s.publish(Event{Kind: Open, Path: "new/f"})
+	s.publish(Event{Kind: Rollback, Path: ".", Name: "s"}).End = never
+}
+
 func (s *story) consult(e Event) *Event {
 	e.Area = "l" + LibraryArea
 	return s.add(e)
@@ -108,6 +117,14 @@ var areaStories = []tale{
 		s.library()
 		linger(s.publish(Event{Kind: Unlink, Path: "out/f"}), bad)
 		s.consult(Event{Kind: Readdir, Path: "out", Names: []string{"f"}})
+	}},
+	{Paths, "a directory that a rollback takes away lists as empty", func(s *story, bad bool) {
+		s.rollBackOverNewDir()
+		s.consult(Event{Kind: Readdir, Path: "new", Data: either(bad, "", NoLongerThere)})
+	}},
+	{Paths, "a directory that a rollback keeps cannot be listed", func(s *story, bad bool) {
+		s.rollBackOverNewDir()
+		s.consult(Event{Kind: Readdir, Path: either(bad, "out", "new"), Data: NoLongerThere})
 	}},
 	{Paths, "a listing shows a name twice", func(s *story, bad bool) {
 		s.library()

@@ -74,7 +74,7 @@ func (j *judge) countPublication(step, last *Event) {
 
 func answerOf(e *Event) string {
 	switch {
-	case e.Data == NoSuchName || e.Data == NotAllowed:
+	case e.Data == NoSuchName || e.Data == NotAllowed || e.Data == NoLongerThere:
 		return e.Data
 	case e.Kind == Stat:
 		return fmt.Sprintf("mode %o and %d cells", e.Mode, e.Length/CellSize)
@@ -96,7 +96,7 @@ func (l *Library) explains(e *Event, lo, hi int) bool {
 	return slices.ContainsFunc(w.arrivals, func(a arrival) bool {
 		versions, removed := l.versions(a, hi)
 		switch {
-		case e.Data == NoSuchName:
+		case e.Data == NoSuchName || e.Data == NoLongerThere:
 			// A file that is replaced leaves no moment without the name, so only a directory may go missing here.
 			return removed && len(versions) > 0 && versions[0].IsDir()
 		case e.Kind == Stat:
@@ -104,7 +104,8 @@ func (l *Library) explains(e *Event, lo, hi int) bool {
 				return v.Mode == e.Mode && v.contents.size()*CellSize == e.Length
 			})
 		case e.Kind == Readdir:
-			return lists(e.Names, l.names(a, hi), hi-a.state+1)
+			// One that a rollback takes away was never empty, so only the states that have it count.
+			return lists(e.Names, l.names(a, hi), len(versions))
 		}
 		var states []state
 		for _, v := range versions {

@@ -15,7 +15,7 @@ import (
 // so a file's size tells its version.
 //
 // The readings are Stat, Peek and Readdir. Those that the file system refuses with
-// NoSuchName or NotAllowed have that in Data, since it is an answer and no failure.
+// NoSuchName, NotAllowed or NoLongerThere have that in Data, since it is an answer and no failure.
 
 // Stat asks for Path's Mode and, if it is a file, for its Length in bytes.
 const Stat Kind = "stat"
@@ -24,6 +24,8 @@ const Stat Kind = "stat"
 const (
 	NoSuchName = "ENOENT"
 	NotAllowed = "EACCES"
+	// NoLongerThere is only for the listing of a directory that had been opened.
+	NoLongerThere = "ESTALE"
 )
 
 // Item is one file or directory of a library, in one state.

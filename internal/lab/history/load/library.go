@@ -364,7 +364,10 @@ func (c *client) readLibrary(a area, e *history.Event) (err error) {
 	}
 	if e.Kind == history.Readdir {
 		err = drainOpen(fd, unix.Getdents, func(more []byte) { _, _, e.Names = unix.ParseDirent(more, -1, e.Names) })
-		slices.Sort(e.Names)
+		if slices.Sort(e.Names); errors.Is(err, unix.ESTALE) && len(e.Names) == 0 {
+			e.Data = history.NoLongerThere
+			return nil
+		}
 		return err
 	}
 	var data []byte
