@@ -8,7 +8,7 @@ A ratio is a default mount's time over MooseFS's in the same round. A letter nam
 
 | Saves | Must reach | Result | |
 |---|--:|---|---|
-| **p99 of `burst`** | 0.9 | F: 0.91, 79, 28. On a quiet host, C: 1.06, 1.51, 1.17 | **Missed** |
+| **p99 of `burst`** | 0.9 | G: 1.08, 1.22, 1.22, 1.09, 1.61, 1.11, 1.23. C: 1.06, 1.51, 1.17. On a busy host, F: 0.91, 79, 28 | **Missed** |
 | p99 of `plain-burst` | 0.9 | B: 0.89, 1.41, 1.16 | Missed |
 | 24 MiB as an EXR | 0.33 | A: 0.40, 0.48, 0.52 | Missed |
 | p99 of `real-frames` | 0.33 | D: 0.20, 0.05, 0.26 | Met, on 30 saves and a busy host |
@@ -55,8 +55,17 @@ MooseFS, the leases and the local disk ran only in the rounds of level 4. Times 
 | D | The same | 27, 330, 15 | 2, 6, 41 |
 | E | With most of them | 14, 18, 5 | 17, 6, 17 |
 | F | With all that had been made by then | 0.9, 482, 53 | 53, 47, 6 |
+| G | The same product as in F, in seven rounds | 1.0, 2.5, 0.3, 1.1, 23, 0.6, 0.2 | 0.6, 1.8, 1.0, 0.8, 2.1, 2.1, 0.2 |
 
-We had decided beforehand to publish F, whatever it showed. It met a busy host, and we did not repeat it. Its one quiet round agrees with C, so we see no sign that the later fixes cost anything, but one round cannot show that.
+We had decided beforehand to publish F, whatever it showed. It met a busy host, so it could not show whether the later fixes had cost anything.
+After seeing that, we ran G, once. It agrees with C. The manual has both F and G.
+
+### G: `burst`
+
+| | Default | bd3f0ca6 | MooseFS |
+|---|--:|--:|--:|
+| p99 | 32; 36.9; 33.4; 32.5; 129; 32.2; 33.5 | 66.1; 54.8; 60.9; 55.1; 136; 73.5; 56.9 | 29.7; 30.1; 27.4; 29.8; 80; 29.1; 27.3 |
+| The longest | 40.6; 52.8; 44.3; 42; 150; 40.5; 44.1 | 87.9; 83.5; 78; 91.6; 195; 104; 76.9 | 35.6; 37.5; 34.7; 35.2; 102; 32.7; 30.6 |
 
 ### F: `burst tasks`
 
