@@ -1764,3 +1764,6 @@ The run's record was not kept, so it is inferred that its directory was being re
 In `history/judge_library.go`, a listing must now have every name that its directory had for as long as that existed, so a rolled-away one may not list as empty. That is stricter.
 In `history/load/library.go`, ESTALE from the first `getdents` is now an answer, which the judge allows only if the opened directory was removed during the call. That is where it already allowed ENOENT.
 ESTALE from the open, from any other call or for any other directory is still a violation. No limit, timing, workload or seed has changed. Two new stories test the judge.
+
+A second reader (a model), who did not write it, agrees that the old test was wrong. The call took 10 ms, and after `rmdir` ESTALE takes 2 s, so the cause was probably a rollback. A cause that removed no directory during the call would fail the new judge too.
+The successor is as strict but for one case: it allows ESTALE within 2 s of an `rmdir`. "Random calls that race" in `TestMounts` still refuses that. It would also refuse a right ESTALE, if a call stalled there for 2 s between its open and its listing.

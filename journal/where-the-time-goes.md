@@ -260,8 +260,14 @@ The launches outlasted their plan, so 1,495 frames were found missing. By the lo
 - The first run on 128 machines never started its mounts, through a mistake in a script, and nobody looked for seven minutes.
 - One run started the mounts together with the servers, by mistake. It found [a bug](bug-farm-that-starts-with-its-metas-drowns-them.md), and nothing else.
 - The first table's calls that stores made to each other were taken for repair. They were proxies' reads.
-- Overloads that came 30 s apart ran into each other, so they compare nothing. That run's last readings met writers who were still behind, and the checker reported nine of them as wrong.
-  Two were no prefix of a writer's calls, and overlapped those calls. Seven missed a file that they had just listed, in the same seconds, and were not traced. A live tree is not read at one instant.
+- Overloads that came 30 s apart ran into each other, so they compare nothing. In that run the checker also reported ten last readings of live trees as wrong: nine of the farm's 1,000, and one of the witnesses' two.
+  The load starts those at a fixed time and does not wait for other clients' writers, while the judge takes each for one instant. A second reader (a model) went through the checker's reports:
+  - The farm's readings began over 50 s, from about 12:51:58. All nine began by 12:52:00.9, and writers' calls that had waited for minutes were ending until at least 12:52:01.9. The witnesses' reading began at 12:51:55.
+  - **Two are explained.** They were no prefix of a client's calls. Each lacks a truncation in `shot0`, which is read first, and has later changes in directories that are read later. The truncation ended 1.7 s and 1.0 s after the reading had begun.
+  - **Eight are neither explained nor shown to be wrong.** They got ENOENT on opening a name that they had just listed. Three names ended in `.new`, which a writer renames, and five were frames, which it unlinks in turn. So a late writer would cause just that.
+    In one of those trees another writer's rename did overlap the reading, and in three more, writers were behind until 3 to 6 s before it. But no call on any of the eight names is known from those seconds.
+    The clients' records were not fetched, and a report lists only waits of over 5 s, ten of each kind for a tree. A wrong answer that needs an overload would fall in the same seconds.
+  - In the next run, whose overloads did not run into each other, all 1,000 readings were right.
 - The first launch at 70 ms began before its job was published, and was thrown away. The load makes a directory for each 20 tasks, one after another, and those 1,512 went at **11 to 20 a second** on an idle cluster with 20,000 snapshots. That is not explained.
 - The launches were planned 50 s apart, which assumed the answer.
 - The runs of the first two tables cost 565 core-hours, and the later ones 545.
