@@ -77,6 +77,14 @@ A tidier draft passed before the fix too, since it wrote to the frame first and 
 A burst of 2,000 snapshots took 1.9 s, and held up a save for 1.5 s at most. The first saves after a snapshot of the whole farm took 35 ms at most.
 Beside a client that was paused until its fence, snapshots took 28 ms at most. That says nothing of 4,000 clients: [scale.md](../docs/scale.md) has such runs, which were not repeated.
 
+## After the last fix
+
+Ten runs were repeated on the final product, once each, with seed 13327, five at a time on 32 cores. All passed.
+Six were of `realmfs torture`, with 169 faults and 995 snapshots: power cuts under full load and with TLS and pins, fences, silent clients, and `upgrade` and `upgrade-kills` from bd3f0ca6.
+Three were of the black-box check, with proxies and TLS, with leases, and through an upgrade. The last was the 82 directed checks of takes.
+
+pjdfstest (8,798 tests), fsx (930,000 operations, a third beside snapshots and a third beside killed servers) and fsstress passed on a build that lacked only the fix of the truncation.
+
 ## Planted bugs
 
 | Part | Patch | Caught as | |

@@ -131,3 +131,17 @@ So no test was cut, and what counts for a new one is its CPU, not its waiting.
 
 One run failed, on [advice from `status` that was wrong](bugs.md#status-advised-a-command-that-was-then-refused).
 Four tests took root for granted, and failed without it. One no longer needs root, and three now say that they do.
+
+## Hunting tests that fail by chance
+
+Whole runs of CI kept failing, each on another test, and five runs had shown four different causes. So there were many more, and whole runs of half an hour could not find them.
+We gave each test about the same processor time instead, for an hour, so that the cheap ones ran hundreds of times.
+
+| Way | Runs | Found |
+|---|--:|---|
+| The simulation, half of it on a scheduler that is random like that of `-race`, at a fifth of the cost | 25,700 | Nothing. Three tests' flaw was found by reading, from an earlier failure. |
+| The other packages, and the fuzzer | 480,000 | Two bugs of the product |
+| Real clusters, as built | 2,470 | Nothing |
+| Real clusters, with delays put into the mount | 2,380, and more by hand | A bug of the product, and most of the [tests that were changed](test-changes.md#tests-that-raced-word-of-a-close) |
+
+**Widening a race found far more than repeating it.** The fault tests were not hunted in this way, and the next whole run failed in one of those. A whole run takes 25 minutes on 32 cores, against the goal of 20.
