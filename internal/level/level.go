@@ -24,13 +24,15 @@ const (
 	Three Level = 3
 	// Four is the first whose release does not serve at Two.
 	Four Level = 4
+	// Five is the first at which a change can say what it expects to find.
+	Five Level = 5
 
 	// newest is the level of this release.
-	newest = Four
+	newest = Five
 
 	// Lowest and Highest bound the levels at which this program serves. It replays the log of a
 	// lower one, and raises that before it serves. Later levels are raised by an operator.
-	Lowest  = Three
+	Lowest  = Four
 	Highest = newest + madeUpLevels
 )
 
