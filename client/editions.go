@@ -7,11 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client/internal/tree"
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
@@ -53,7 +51,7 @@ func readLocked[Q, R any](
 // hasEdition leaves a shard that is news, or that cannot exist, to the ordinary read.
 func (c *Client) hasEdition(id tree.ID) bool {
 	cluster, shard := c.router.Cluster(), id.Shard()
-	return c.editions.Serves(id.Snapshot) && roster.MountFloor(cluster) >= level.Four && shard != realm.Timeline && uint32(shard) <= cluster.Shards
+	return c.editions.Serves(id.Snapshot) && shard != realm.Timeline && uint32(shard) <= cluster.Shards
 }
 
 // LooksUpCheaply is false at a distant site, where each name that no cache has yet would hold up all its tasks for a round trip.

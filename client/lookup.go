@@ -5,11 +5,9 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // stat finds the latest state of an inode. It takes Client.mu.
@@ -130,11 +128,8 @@ func (c *Client) StatPlace(ctx context.Context, dir Node, fresh Freshness) (attr
 }
 
 // WasLastParent reports whether the servers remember that a directory was in a parent when it was removed.
-// They forget that after many more removals, and when they restart. Before level 4 they cannot be asked.
+// They forget that after many more removals, and when they restart.
 func (c *Client) WasLastParent(ctx context.Context, dir, parent Node) (bool, error) {
-	if roster.Level(c.router.Cluster()) < level.Four {
-		return false, nil
-	}
 	c.mu.Lock()
 	request := &pb.LastParentRequest{Header: c.committer.SessionLocked().Header(dir.shard()), Dir: dir.Ino, Parent: parent.Ino}
 	c.mu.Unlock()

@@ -2,13 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"syscall"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Provenance says where a regular file's committed contents have come from.
@@ -35,9 +30,6 @@ type Acceptance struct {
 	ByHand  bool
 	Shape   uint32 // It stands for a picture's size and channels, and is 0 for other files.
 }
-
-// ErrNoProvenance says that the cluster cannot store what takes need.
-var ErrNoProvenance = fmt.Errorf("the cluster is below format level 4: %w", syscall.ENOTSUP)
 
 // Provenance leaves out this client's uncommitted changes. See Dirty.
 func (a Attr) Provenance() Provenance { return a.provenance }
@@ -87,17 +79,10 @@ func (c *Client) SetProvenance(ctx context.Context, seen Attr, original Provenan
 }
 
 func (c *Client) commitProvenance(ctx context.Context, seen Attr, op *pb.SetAttr_Provenance) error {
-	if err := errors.Join(c.checkLive(seen.Node), c.checkProvenanceLevel()); err != nil {
+	if err := c.checkLive(seen.Node); err != nil {
 		return err
 	}
 	op.Generation = seen.Generation - seen.version.Era
 	options := optionsOf(ctx)
 	return c.committer.SetAttr(ctx, options.by, &pb.SetAttr{Ino: seen.Node.Ino, Owner: options.owner, Provenance: op}, seen.Node.Tag)
-}
-
-func (c *Client) checkProvenanceLevel() error {
-	if roster.Level(c.router.Cluster()) < level.Four {
-		return ErrNoProvenance
-	}
-	return nil
 }

@@ -4,11 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // RunningTask is a task that writes, as the cluster knows it.
@@ -34,13 +32,10 @@ type TaskNews struct {
 }
 
 // NoteTask tells the cluster of a task, which must be repeated every wire.NoteTaskEvery until that has ended. The first call
-// takes the position 0, and the others take its result. Below format level 4 it does nothing, and returns the zero value.
+// takes the position 0, and the others take its result.
 //
 // It also checks some places, which spares their lookups. A directory's should come before its parent's.
 func (c *Client) NoteTask(ctx context.Context, task RunningTask, since uint64, ended bool, places ...DirPlace) (news TaskNews, _ error) {
-	if roster.Level(c.router.Cluster()) < level.Four {
-		return news, nil
-	}
 	var toCheck []*pb.NoteTaskRequest_DirPlace
 	for i := 0; i < len(places) && len(places) <= wire.MaxTaskDirs; i++ {
 		p := places[i]
@@ -63,11 +58,9 @@ func (c *Client) NoteTask(ctx context.Context, task RunningTask, since uint64, e
 }
 
 // TasksBelow returns some of the running tasks that a rollback of a directory would fail, and how many there are.
-// For a few seconds after the timeline has got a new leader, some are missing. Below format level 4 all are.
+// For a few seconds after the timeline has got a new leader, some are missing.
 func (c *Client) TasksBelow(ctx context.Context, dir Node) (some []RunningTask, count int, _ error) {
-	if roster.Level(c.router.Cluster()) < level.Four {
-		return nil, 0, nil
-	} else if err := c.checkTag(ctx, dir); err != nil {
+	if err := c.checkTag(ctx, dir); err != nil {
 		return nil, 0, err
 	}
 	reply, err := ask(ctx, c, wire.Tasks, realm.Timeline, &pb.TasksRequest{Dir: dir.Ino})

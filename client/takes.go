@@ -10,7 +10,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// Take is what the cluster learns of one. It is declared by a file in its shot. These calls need format level 4.
+// Take is what the cluster learns of one. It is declared by a file in its shot.
 type Take struct {
 	ID   uint64
 	Name string
@@ -33,9 +33,6 @@ const (
 
 // ChangeTake needs only the right to write in the shot.
 func (c *Client) ChangeTake(ctx context.Context, shot Node, deed TakeDeed, take Take) error {
-	if err := c.checkProvenanceLevel(); err != nil {
-		return err
-	}
 	_, err := c.withTicket(ctx, shot, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		_, err := ask(ctx, c, wire.Take, realm.Timeline, &pb.TakeRequest{
 			Ticket: ticket, Action: pb.TakeRequest_Action(deed), Dir: shot.Ino, Id: take.ID, Name: []byte(take.Name), Inputs: take.Inputs, Fixes: take.Fixes,
@@ -48,9 +45,6 @@ func (c *Client) ChangeTake(ctx context.Context, shot Node, deed TakeDeed, take 
 // Input returns a directory that is pinned for a take, and the inode of the parent that it had then, or 0.
 // The error is ESTALE if it is no longer kept.
 func (c *Client) Input(ctx context.Context, take, sequence uint64) (pinned Node, parent uint64, _ error) {
-	if err := c.checkProvenanceLevel(); err != nil {
-		return Node{}, 0, err
-	}
 	reply, err := ask(ctx, c, wire.Input, realm.Timeline, &pb.InputRequest{Take: take, Sequence: sequence})
 	if err != nil {
 		return Node{}, 0, err

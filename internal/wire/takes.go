@@ -22,7 +22,7 @@ const (
 	MaxTaskDirs = 256
 )
 
-// The timeline's leader serves these, from level 4 on.
+// The timeline's leader serves these.
 var (
 	Take = Method[pb.TakeRequest, pb.KeepReply]{ID: 3210, Who: Writers, Work: timelineWork}
 	// Input answers with the pin, and counts as a use of the take's inputs.

@@ -8,8 +8,6 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
-	"github.com/realmfs/realmfs/internal/level"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A shard sees whole objects and no handles. So only the client can tell it whether a handle has patched or rewritten
@@ -84,7 +82,7 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	renews = empties || renews && !e.refused
 	e.mayRewrite, e.refused, n.unclosed = e.mayRewrite && !rewrites, e.refused && !renews, true
 	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites, ch.Renews || renews
-	ch.Restarts = ch.Restarts || empties && !first && f.restarts == n.restarts && roster.Level(f.committer.conn.Router.Cluster()) >= level.Four
+	ch.Restarts = ch.Restarts || empties && !first && f.restarts == n.restarts
 	ch.MorePatches += e.patches() - counted
 }
 

@@ -8,10 +8,8 @@ import (
 	"github.com/realmfs/realmfs/client/internal/conn"
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/client/internal/tree"
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // handOverTime is ample for a healthy client to commit its log and give up a lease.
@@ -140,7 +138,7 @@ func (s *Session) acquire(n *Inode, failure *error) {
 	request := &pb.AcquireRequest{Header: header, Ino: n.id.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
 	request.MayTimeOut = !request.WriteBack // The bytes of a write-back were accepted long ago, so it waits on.
 	request.Receiving = encodeReservations(n.lease.receiving)
-	request.OnlyReads = n.onlyRead && roster.Level(c.conn.Router.Cluster()) >= level.Four
+	request.OnlyReads = n.onlyRead
 	c.mu.Unlock()
 	reply, err := conn.Ask(s.ctx, c.conn, wire.Acquire, shard, request)
 

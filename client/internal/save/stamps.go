@@ -2,10 +2,8 @@ package save
 
 import (
 	"github.com/realmfs/realmfs/client/internal/writelog"
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Each change to a file's contents is committed with a stamp, which says who made it. The client
@@ -37,10 +35,6 @@ func (o Origin) takeTask() (task TakeTask, spoilt bool) {
 
 // stampLocked follows the logging of an edit of a file that had the given size. The handle has yet to count that.
 func (f *File) stampLocked(ch *writelog.Change, was uint64, what edit) {
-	if roster.Level(f.committer.conn.Router.Cluster()) < level.Four {
-		ch.Stamp = nil // Another client may have heard of that level sooner.
-		return
-	}
 	host, before := f.committer.config.Host, ch.Stamp
 	task, spoilt := f.authors.takeTask()
 	ch.Stamp = &pb.Stamp{Host: []byte(host[:min(len(host), wire.MaxHost)]), Uid: f.writer, Take: task.Take, Step: task.Step, Task: task.Task}

@@ -9,14 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/process/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
@@ -55,7 +53,7 @@ func (l *leader) edition(ctx context.Context, request *pb.EditionRequest) (_ *pb
 }
 
 // presentEdition returns the caller's, without its period. There is none while answers may still change, as in a
-// recovery, nor while a site cache may be too old for its permits, nor of a snapshot that can end without a deletion.
+// recovery, nor of a snapshot that can end without a deletion.
 func (l *leader) presentEdition(ctx context.Context, snapshot uint64) (edition *pb.Edition, position uint64, err error) {
 	if snapshot == 0 {
 		return nil, 0, wire.Malformed("the live tree has no editions")
@@ -63,8 +61,7 @@ func (l *leader) presentEdition(ctx context.Context, snapshot uint64) (edition *
 	key := l.key()
 	position, err = l.read(ctx, snapshot, func(r records.Reader) error {
 		m, s, taken := l.machine, scopeOf(ctx, r), r.Snapshot(realm.Position(snapshot))
-		if m.mending.Load() || taken.RemainsSince != 0 || taken.Reserves || taken.Hidden.GetDraft() || s.mayLose(taken) ||
-			roster.MountFloor(l.router.Cluster()) < level.Four {
+		if m.mending.Load() || taken.RemainsSince != 0 || taken.Reserves || taken.Hidden.GetDraft() || s.mayLose(taken) {
 			return nil
 		}
 		edition = &pb.Edition{Shard: uint32(m.id), Snapshot: snapshot, Era: m.totals.Era, Reign: m.totals.Reign, Subtrees: wire.SortedSubtrees(s.Holder)}

@@ -6,11 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
@@ -53,7 +51,7 @@ func (l *leader) permit(ctx context.Context, objects []*pb.Object) {
 	if wire.Trusted(caller) {
 		return
 	}
-	limited := len(caller.Subtrees) > 0 && roster.MountFloor(l.router.Cluster()) >= level.Four
+	limited := len(caller.Subtrees) > 0
 	for _, object := range objects {
 		if limited && object.Length < realm.ObjectSize {
 			object.Version.Permit = l.key().PermitPart(caller.FirstSerial(), object.Version, object.Length)

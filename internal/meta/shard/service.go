@@ -138,7 +138,6 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		reply, err := answer(l, ctx, request)
 		if err == nil {
 			l.sign(reply)
-			l.addCounts(reply)
 		}
 		return reply, err
 	})

@@ -85,7 +85,6 @@ func (w *subtreeWalk) runInTurn(ctx context.Context, key subtreeKey) (*keptSubtr
 	}
 	l.permitPages(ctx, w.reply.Asked)
 	l.permitPages(ctx, w.reply.Listings...)
-	l.addCounts(w.reply)
 	return l.keepSubtree(key, w.reply), nil
 }
 

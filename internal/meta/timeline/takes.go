@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -98,11 +97,7 @@ func hasExpired(inputs *pb.TakeInputs, now int64) bool {
 }
 
 func (l *leader) take(ctx context.Context, request *pb.TakeRequest) (*pb.KeepReply, error) {
-	var stored level.Level
-	l.group.View(func(pebble.Reader) { stored = l.machine.level() })
-	if stored < level.Four {
-		return nil, wire.Unavailable("the timeline has yet to reach format level 4")
-	} else if _, known := takeDeeds[request.Action]; !known || realm.CheckSnapshotName(request.Name) != 0 {
+	if _, known := takeDeeds[request.Action]; !known || realm.CheckSnapshotName(request.Name) != 0 {
 		return nil, wire.Refused(syscall.EINVAL)
 	}
 	return l.keepRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Take{Take: request}})

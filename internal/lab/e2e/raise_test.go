@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+)
+
+// Before the raise, half a take is saved, and the rest is touched.
+const takesAcrossTheRaise = `
+cd "$0/mnt/0"
+mkdir touched whole copy
+save() { for frame in "${@:2}"; do head -c 900 /dev/urandom >"$1/smoke.$frame.bgeo"; sleep 0.01; done; }
+verdict() {
+	for _ in {1..100}; do # Word of the last close takes a moment.
+		name=look-$((++looks))
+		mkdir "$1/.snap/$name"
+		said=$(realmfs snapshot frames "$1" "$name" --range 1-3 --trust '*.bgeo' --since "$since" --json 2>&1) || true
+		[[ $said == *'still being'* || $said == *'"unfinished"'* ]] || break
+	done
+	[[ $said == *"\"verdict\": \"$2\""* ]] || { echo "$1 is not $2: $said"; return 1; }
+}
+save touched 1 2 3
+save whole 1 2 3
+sleep 1
+since=$(date --iso-8601=seconds)
+sleep 0.01
+save touched 1 2
+touch touched/smoke.3.bgeo
+save whole 1 2 3
+verdict touched mixed
+verdict whole complete
+until realmfs upgrade finish --dir "$0"; do ((++tries < 100)); sleep 0.3; done
+verdict whole complete
+verdict touched mixed
+realmfs sync "touched/.snap/$name" copy
+verdict copy mixed
+`
+
+// The data is that of the last release. Its ports need a network namespace.
+func TestHalfATakeShowsAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	labtest.NeedFUSE(t)
+	for _, tool := range []string{"ip", "unshare", "xz"} {
+		labtest.NeedTool(t, tool)
+	}
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root is sure to get a network namespace")
+	}
+	dir := labtest.Dir(t)
+	labtest.Adopt(t, dir)
+	script := `ip link set lo up; tar -C "$0" -xf testdata/releases/ebf2288e.tar.xz
+		trap 'cd /; realmfs down --dir "$0"' EXIT
+		realmfs up --dir "$0" --detach` + takesAcrossTheRaise
+	cmd := exec.CommandContext(t.Context(), "unshare", "--net", "bash", "-euc", "looks=0 tries=0; "+script, dir)
+	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(labtest.Binary(t))+":"+os.Getenv("PATH"))
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
