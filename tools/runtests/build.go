@@ -21,6 +21,13 @@ func prepare(ctx context.Context, o options, scratch string) ([]job, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.changed != "" {
+		files, err := execute(ctx, "", "git", "diff", "--name-only", "--merge-base", o.changed)
+		if err != nil {
+			return nil, err
+		}
+		packages = slices.DeleteFunc(packages, func(p testPackage) bool { return !p.hasAny(strings.Split(files, "\n")) })
+	}
 	built := programs(scratch)
 	if err := built.buildAll(ctx, o.modes, packages); err != nil {
 		return nil, err
@@ -55,11 +62,20 @@ func prepare(ctx context.Context, o options, scratch string) ([]job, error) {
 
 func (p testPackage) chosenJobs(ctx context.Context, o options, mode string, built programs) ([]job, error) {
 	unwanted := func(test string) bool { return !o.run.MatchString(test) || o.racy && !p.tests[test].racy }
-	if mode == seeds {
-		return seedJobs(built, func(test string) bool { return !unwanted(test) }), nil
-	}
 	names, err := listTests(ctx, built.test(mode, p), p.dir)
-	return p.jobs(mode, built, slices.DeleteFunc(names, unwanted)), err
+	var jobs []job
+	for round := range o.repeat {
+		for _, j := range p.jobs(mode, built, slices.DeleteFunc(slices.Clone(names), unwanted)) {
+			if mode == seeds {
+				j = j.seeded(o.seed + round)
+			}
+			jobs = append(jobs, j)
+		}
+	}
+	if mode == seeds && p.path == simPackage {
+		jobs = append(jobs, seedJobs(built, func(test string) bool { return !unwanted(test) })...)
+	}
+	return jobs, err
 }
 
 // inModes returns the packages whose tests are run in any of the modes.
@@ -75,16 +91,27 @@ func (dir programs) buildAll(ctx context.Context, modes []string, packages []tes
 	var builds errgroup.Group
 	builds.Go(func() error { return dir.build(ctx, plain, chosen(plain, noLeases)) })
 	builds.Go(func() error { return dir.build(ctx, race, chosen(race)) })
-	if len(chosen(seeds)) > 0 {
-		builds.Go(func() error {
-			if _, err := execute(ctx, "", "go", "build", "-buildvcs=false", "-o", dir.seeds(), simPackage+"/seeds"); err != nil {
-				return err
-			}
-			_, err := execute(ctx, "", dir.seeds(), "-build", dir.seededSim())
-			return err
-		})
-	}
+	builds.Go(func() error { return dir.buildSeeded(ctx, chosen(seeds)) })
 	return builds.Wait()
+}
+
+// buildSeeded makes the packages' test programs with the runtime of command seeds.
+func (dir programs) buildSeeded(ctx context.Context, packages []testPackage) error {
+	if len(packages) == 0 {
+		return nil
+	}
+	if _, err := execute(ctx, "", "go", "build", "-buildvcs=false", "-o", dir.seeds(), simPackage+"/seeds"); err != nil {
+		return err
+	}
+	if _, err := execute(ctx, "", dir.seeds(), "-overlay", dir.of(seeds)); err != nil {
+		return err
+	}
+	for _, batch := range withDistinctNames(packages) {
+		if err := dir.buildTests(ctx, seeds, batch, []string{allTags, "-buildvcs=false", "-overlay", dir.of(seeds, "overlay.json")}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // build makes the packages' test programs, and the realmfs programs that those start.
@@ -126,6 +153,9 @@ func (dir programs) buildTests(ctx context.Context, mode string, batch []testPac
 		return err
 	}
 	args := append([]string{"go", "test", "-c", "-vet=off", "-o", into + "/"}, flags...)
+	if mode == seeds {
+		args = append([]string{"env", "CGO_ENABLED=0"}, args...)
+	}
 	for _, p := range batch {
 		args = append(args, p.path)
 	}

@@ -23,19 +23,20 @@ const guardName = "runtests-guard"
 const cleanUpLimit = time.Minute
 
 // guard runs a command until it exits or ctx ends, and then removes every process, mount
-// and temporary file that it left. The arguments are a scratch directory and the command.
+// and temporary file that it left. The arguments are a scratch directory, a name to which
+// those files are moved instead if the command fails, and the command.
 //
 // Namespaces would do the same, but a mount must see the host's processes, and a
 // mount namespace would keep alive every mount that others had when it was made.
 func guard(ctx context.Context, args []string) (exitCode int) {
-	if err := runGuarded(ctx, args[0], args[1:]); err != nil {
+	if err := runGuarded(ctx, args[0], args[1], args[2:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
 	return 0
 }
 
-func runGuarded(ctx context.Context, scratch string, args []string) error {
+func runGuarded(ctx context.Context, scratch, left string, args []string) error {
 	// Orphans, such as the nodes of a detached cluster, become children of this process.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
@@ -63,6 +64,9 @@ func runGuarded(ctx context.Context, scratch string, args []string) error {
 	for deadline := time.After(cleanUpLimit); ; {
 		select {
 		case <-allGone:
+			if unmountAll(tmp); err != nil && len(mountsIn(tmp)) == 0 {
+				return errors.Join(err, os.Rename(tmp, left))
+			}
 			removeScratch(tmp)
 			return err
 		case <-deadline:

@@ -31,6 +31,8 @@ type options struct {
 	phases, modes []string
 	run           *regexp.Regexp
 	also          []string
+	changed       string
+	repeat, seed  int
 	racy, record  bool
 	packages      []string
 }
@@ -62,6 +64,9 @@ func parseFlags() options {
 		o.also = append(o.also, command)
 		return nil
 	})
+	flag.StringVar(&o.changed, "changed", "", "run only the packages that have changed since this branch left `COMMIT`")
+	flag.IntVar(&o.repeat, "repeat", 1, "run each test `N` times, in the mode seeds with the next seed each time")
+	flag.IntVar(&o.seed, "seed", 1, "the first `SEED` of the mode seeds")
 	flag.BoolVar(&o.racy, "racy", false, "try the known bugs that show only when the timing allows, and run only the files that have some")
 	flag.BoolVar(&o.record, "record", false, "write the times into "+timesFile+", by which later runs start the slowest first")
 	flag.Usage = func() {
@@ -115,8 +120,9 @@ func run(ctx context.Context, o options, results *report) error {
 		recorded.arrange(tests)
 		slices.Values(tests)(start)
 	}
-	spans := newSpans()
+	spans, kept := newSpans(), new(evidence)
 	for r := range runQueue(ctx, jobs, runtime.NumCPU(), func(j job) result { return j.run(ctx, scratch) }) {
+		r.kept = kept.take(r, ctx.Err() == nil)
 		if ctx.Err() == nil {
 			results.add(r)
 			recorded.note(r)

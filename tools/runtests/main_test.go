@@ -137,9 +137,11 @@ func TestAJobLeavesNoProcessMountOrFile(t *testing.T) {
 		if hangs {
 			stop()
 		}
-		if r := <-results; (r.err != nil) != hangs {
+		r := <-results
+		if (r.err != nil) != hangs {
 			t.Errorf("%s: got %v and\n%s", ending, r.err, r.output)
 		}
+		new(evidence).take(r, false)
 		text, err := os.ReadFile(kept + "/pid")
 		check(t, err)
 		pid, err := strconv.Atoi(strings.TrimSpace(string(text)))

@@ -78,6 +78,14 @@ var (
 	racyMark  = regexp.MustCompile(`\bknown\.RacyBug\b`)
 )
 
+// hasAny reports whether one of the files, whose paths are relative to the module, is the package's source or test data.
+func (p testPackage) hasAny(files []string) bool {
+	return slices.ContainsFunc(files, func(file string) bool {
+		dir, _, isData := strings.Cut(file, "/testdata/")
+		return isData && "./"+dir == p.path || path.Ext(file) == ".go" && "./"+path.Dir(file) == p.path
+	})
+}
+
 // read takes note of one file of tests.
 func (p *testPackage) read(source string) {
 	p.realClusters = p.realClusters || labMain.MatchString(source)

@@ -22,7 +22,7 @@ const (
 	plain    = "plain"     // Every test. Real mounts have read leases.
 	noLeases = "no-leases" // The tests of real clusters again, with the mounts' default.
 	race     = "race"      // The tests that need no build tag, under the race detector.
-	seeds    = "seeds"     // The simulation on a seeded scheduler.
+	seeds    = "seeds"     // The tests on a simulated clock, on a seeded scheduler.
 )
 
 var modes = []string{plain, noLeases, race, seeds}
@@ -41,7 +41,7 @@ func (p testPackage) applies(mode string) bool {
 	case race:
 		return p.untagged
 	case seeds:
-		return p.path == simPackage
+		return p.simulatedClock && !p.realClusters
 	}
 	return true
 }
@@ -50,7 +50,7 @@ func (p testPackage) applies(mode string) bool {
 func (p testPackage) jobs(mode string, built programs, names []string) (all []job) {
 	for _, name := range names {
 		// A bug is known to show with the options that it was found with.
-		if mode != noLeases || !p.tests[name].knownBugs {
+		if mode != noLeases && mode != seeds || !p.tests[name].knownBugs {
 			all = append(all, p.job(mode, built, name))
 		}
 	}
@@ -72,6 +72,8 @@ func (p testPackage) job(mode string, built programs, name string) job {
 	j.place = p.place(test)
 	j.cores = max(j.cores, test.cores)
 	switch {
+	case mode == seeds: // That scheduler has one thread, and serves one simulated clock at a time.
+		j.args, j.env, j.place = append(j.args, "-test.parallel=1"), append(j.env, "GOMAXPROCS=1"), place{phase: simulatedPhase, cores: 1}
 	case mode == race && p.simulatedClock:
 		// The race detector itself crashes if two threads fire timers of one simulated clock (https://go.dev/issue/78156).
 		j.env = append(j.env, "GOMAXPROCS=1")
@@ -87,6 +89,13 @@ func (p testPackage) job(mode string, built programs, name string) job {
 	if mode == noLeases {
 		j.env = append(j.env, "REALMFS_READ_LEASES=") // 0 would also overrule a test that asks for leases.
 	}
+	return j
+}
+
+// seeded gives a job of the mode seeds its seed.
+func (j job) seeded(seed int) job {
+	j.env = append(j.env, fmt.Sprint("REALMFS_SEED=", seed))
+	j.repeat = strings.Replace(j.repeat, " -run ", fmt.Sprintf(" -seed %d -run ", seed), 1)
 	return j
 }
 
@@ -192,4 +201,4 @@ func (dir programs) test(mode string, p testPackage) string { return dir.of(mode
 func (dir programs) realmfs(mode string) string             { return dir.of(mode, "bin", "realmfs") }
 func (dir programs) nextRealmfs(mode string) string         { return dir.of(mode, "bin", "realmfs-next") }
 func (dir programs) seeds() string                          { return dir.of(seeds, "seeds") }
-func (dir programs) seededSim() string                      { return dir.of(seeds, "sim.test") }
+func (dir programs) seededSim() string                      { return dir.test(seeds, testPackage{path: simPackage}) }

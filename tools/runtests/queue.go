@@ -29,6 +29,8 @@ type job struct {
 type result struct {
 	job
 	output     string
+	left       string // The directory of its temporary files, if it has failed and that is still there.
+	kept       string // Where those and its output have been put for a person to read.
 	err        error
 	took, used time.Duration // On the clock, and of the processors.
 }
@@ -75,7 +77,8 @@ func (j job) run(ctx context.Context, scratch string) result {
 	defer os.Remove(log.Name())
 	defer log.Close()
 
-	args, limit := append([]string{guardName, scratch}, j.args...), j.limit
+	left := log.Name() + "-left"
+	args, limit := append([]string{guardName, scratch, left}, j.args...), j.limit
 	if j.isTest {
 		args, limit = append(args, "-test.timeout="+j.limit.String()), limit+timeForStacks
 	}
@@ -100,6 +103,8 @@ func (j job) run(ctx context.Context, scratch string) result {
 	if err != nil {
 		r.err = err
 	}
-	r.output = string(output)
+	if r.output = string(output); r.err != nil {
+		r.left = left
+	}
 	return r
 }

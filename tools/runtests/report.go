@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
 
 // A report prints each failure when it happens, and again in brief at the end,
@@ -16,7 +18,8 @@ type report struct {
 	passed, failed int
 	known          map[string]bool // What became of each known bug.
 	briefs         []brief
-	times          string // How long each part of the run took.
+	margins        []string // The waits that came near their limits.
+	times          string   // How long each part of the run took.
 }
 
 func newReport(out io.Writer) *report { return &report{out: out, known: map[string]bool{}} }
@@ -29,6 +32,7 @@ type tally struct {
 	passed, failed, skipped int
 	known                   map[string]string // By test. Such a test is expected to fail, and so does not count as passed.
 	firstFailed             string
+	margins                 []string
 	printed                 []line // The lines that may explain a failure.
 }
 
@@ -50,6 +54,8 @@ func count(output string) tally {
 		case "ATTR":
 			if len(words) > 4 && words[3] == "known-bug" {
 				t.known[test] = strings.Join(words[4:], " ")
+			} else if len(words) > 4 && words[3] == labtest.MarginKey {
+				t.margins = append(t.margins, strings.Join(words[4:], " "))
 			}
 		case "PASS:":
 			if t.known[test] == "" {
@@ -77,6 +83,12 @@ func (r *report) add(job result) {
 	for _, outcome := range t.known {
 		r.known[outcome] = true
 	}
+	if thin := labtest.Margin("the whole job", job.took, job.limit); thin != "" {
+		t.margins = append(t.margins, thin)
+	}
+	for _, thin := range t.margins {
+		r.margins = append(r.margins, job.name+": "+thin)
+	}
 	var why string
 	switch {
 	case job.err != nil:
@@ -91,8 +103,11 @@ func (r *report) add(job result) {
 	r.failed += max(1, t.failed+t.skipped)
 	title := fmt.Sprintf("FAIL %s (%.0f s): %s\n", job.name, job.took.Seconds(), why)
 	var repeat string
+	if job.kept != "" {
+		repeat = "  its output and files are in " + job.kept + "\n"
+	}
 	if job.repeat != "" {
-		repeat = "  repeat it with: " + job.repeat + "\n"
+		repeat += "  repeat it with: " + job.repeat + "\n"
 	}
 	fmt.Fprint(r.out, title)
 	for _, l := range t.printed {
@@ -108,6 +123,9 @@ func (r *report) add(job result) {
 func (r *report) finish() bool {
 	for _, outcome := range slices.Sorted(maps.Keys(r.known)) {
 		fmt.Fprintf(r.out, "known\t%s\n", outcome)
+	}
+	for _, thin := range r.margins {
+		fmt.Fprintf(r.out, "margin\t%s\n", thin)
 	}
 	fmt.Fprint(r.out, r.times, summarize(r.briefs))
 	fmt.Fprintf(r.out, "%d passed, %d failed\n", r.passed, r.failed)

@@ -31,6 +31,8 @@ func tortureWith(t *testing.T, program string, flags ...string) history.Report {
 	if err := json.Unmarshal(output, &report); err != nil {
 		t.Fatalf("no report: %v", err)
 	}
+	labtest.NoteWait(t, "a call beside faulted clients", report.CalmWait.Length, history.CalmLimit)
+	labtest.NoteWait(t, "a call beside faulted servers", report.MinorityWait.Length, history.MinorityLimit)
 	var text strings.Builder
 	report.Print(&text)
 	if t.Log(&text); len(report.Violations) > 0 {

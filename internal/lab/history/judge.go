@@ -293,8 +293,8 @@ func (r *Report) Print(to io.Writer) error {
 	if r.SlowestSnapshot > 0 {
 		fmt.Fprintf(&text, "Slowest snapshot while only other clients were faulted: %v\n", r.SlowestSnapshot.Round(time.Millisecond))
 	}
-	r.CalmWait.print(&text, calmLimit)
-	r.MinorityWait.print(&text, minorityLimit)
+	r.CalmWait.print(&text, CalmLimit)
+	r.MinorityWait.print(&text, MinorityLimit)
 	for _, v := range r.Violations {
 		fmt.Fprintln(&text, v)
 	}

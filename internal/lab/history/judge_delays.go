@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// calmLimit is the longest that a call may take while at most other clients
+	// CalmLimit is the longest that a call may take while at most other clients
 	// are faulted. It is far above the usual time, and far below fenceAfter.
-	calmLimit = 5 * time.Second
-	// minorityLimit is the longest while one meta and one store are faulted too.
-	minorityLimit = 20 * time.Second
+	CalmLimit = 5 * time.Second
+	// MinorityLimit is the longest while one meta and one store are faulted too.
+	MinorityLimit = 20 * time.Second
 )
 
 // Wait is the longest that counted against a limit.
@@ -74,7 +74,7 @@ func (j *judge) holdersBefore(e *Event) (mounts []string) {
 	return mounts
 }
 
-// troubles returns when calmLimit does not bind a mount, and when minorityLimit does not.
+// troubles returns when CalmLimit does not bind a mount, and when MinorityLimit does not.
 func (f *faults) troubles(mount string) (notCalm, notMinor spans) {
 	if _, ok := f.notCalm[mount]; !ok {
 		own := f.afflicted[mount].settled()
@@ -93,7 +93,7 @@ func (j *judge) judgeDelay(e *Event, holders ...string) {
 	}
 	notCalm, notMinor := f.troubles(e.Mount)
 	took := span{e.Start, e.End}.length()
-	if e.Kind != Snapshot && took <= min(calmLimit, j.report.CalmWait.Length) {
+	if e.Kind != Snapshot && took <= min(CalmLimit, j.report.CalmWait.Length) {
 		return
 	}
 	for _, holder := range slices.Concat(holders, j.holdersBefore(e)) {
@@ -111,7 +111,7 @@ func (j *judge) judgeDelay(e *Event, holders ...string) {
 	calm, minor := notCalm.longestGap(e.Start, e.End), notMinor.longestGap(e.Start, e.End)
 	j.report.CalmWait.note(Wait{calm, e.String()})
 	j.report.MinorityWait.note(Wait{minor, e.String()})
-	if calm > calmLimit {
+	if calm > CalmLimit {
 		promise := Progress
 		if others {
 			promise = "P5"
@@ -123,7 +123,7 @@ func (j *judge) judgeDelay(e *Event, holders ...string) {
 			ids = "B8 Y2"
 		}
 		j.breached(breach{promise, ids, e.Kind}, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
-	} else if minor > minorityLimit {
+	} else if minor > MinorityLimit {
 		j.breached(breach{Progress, "Y1 O3", e.Kind}, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
 	}
 }

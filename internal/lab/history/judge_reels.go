@@ -149,7 +149,7 @@ func (j *judge) judgeSchedule(r *reel) {
 // for a call from some mount, or from none.
 func (j *judge) overdue(mount string, from, to Time, wait time.Duration) bool {
 	notCalm, notMinor := j.faults.troubles(mount)
-	return !j.UnknownFaults && (notCalm.longestGap(from, to) > wait+calmLimit || notMinor.longestGap(from, to) > wait+minorityLimit)
+	return !j.UnknownFaults && (notCalm.longestGap(from, to) > wait+CalmLimit || notMinor.longestGap(from, to) > wait+MinorityLimit)
 }
 
 // judgeRetention checks that a scheduled snapshot has gone only behind enough newer ones.
@@ -234,7 +234,7 @@ func (j *judge) isReplacing(r *reel, link *Event) bool {
 	return slices.ContainsFunc(r.byKind[Rename], func(e *Event) bool {
 		end := e.End
 		if e.Err != "" {
-			end = end.add(calmLimit) // It may yet take effect.
+			end = end.add(CalmLimit) // It may yet take effect.
 		}
 		return !j.before(link.End, e.Start) && !j.before(end, link.Start)
 	})

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -143,12 +144,16 @@ func Start(t testing.TB, options local.Options) *local.Cluster {
 }
 
 // Dir returns a new directory through which, unlike t.TempDir, other users can
-// reach a mount.
+// reach a mount. If the test fails in CI, it stays, and tools/runtests keeps it.
 func Dir(t testing.TB) string {
 	t.Helper()
 	dir, err := os.MkdirTemp("", "realmfs-test")
 	if err == nil {
-		t.Cleanup(func() { _ = os.RemoveAll(dir) })
+		t.Cleanup(func() {
+			if !t.Failed() || os.Getenv("CI") != "true" {
+				_ = os.RemoveAll(dir)
+			}
+		})
 		err = os.Chmod(dir, 0o755)
 	}
 	if err != nil {
@@ -194,12 +199,14 @@ func Adopt(t testing.TB, dir string) {
 // that takes longer than limit.
 func Eventually(t testing.TB, limit time.Duration, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(limit); ; time.Sleep(50 * time.Millisecond) {
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		err := check()
 		if err == nil {
+			_, file, line, _ := runtime.Caller(1)
+			NoteWait(t, fmt.Sprintf("the wait at %s:%d", filepath.Base(file), line), time.Since(began), limit)
 			return
 		}
-		if time.Now().After(deadline) {
+		if time.Since(began) > limit {
 			t.Fatalf("after %v: %v", limit, err)
 		}
 	}

@@ -30,11 +30,11 @@ import (
 const simPackage = "github.com/realmfs/realmfs/internal/lab/sim"
 
 type options struct {
-	from, count    uint64
-	jobs           int
-	test           string
-	build, binary  string
-	twice, verbose bool
+	from, count     uint64
+	jobs            int
+	test            string
+	overlay, binary string
+	twice, verbose  bool
 }
 
 func main() {
@@ -45,8 +45,8 @@ func main() {
 	flag.StringVar(&o.test, "test", "TestFaults", "TestFaults, TestModel, TestRelay, TestRestores, TestGrowth, TestStandIns, TestQuotas, TestLeases, TestLeasesWithoutTerms, TestOwnChanges, TestLanes, TestLargeScale, TestHoles, TestHolesUnderFaults, TestIndexElsewhere, TestRecoveries, TestBackups, TestCoding, TestCodedBackups, TestCodedRecoveries, TestStoreChanges, TestAbsences or TestNearlyFullStores")
 	flag.BoolVar(&o.twice, "twice", false, "run each seed twice, and fail unless the traces are the same")
 	flag.BoolVar(&o.verbose, "v", false, "print each run's operations, faults and server logs")
-	flag.StringVar(&o.build, "build", "", "only build the seeded simulation, into this `FILE`")
-	flag.StringVar(&o.binary, "binary", "", "run the `FILE` that -build made, and build nothing")
+	flag.StringVar(&o.overlay, "overlay", "", "only write overlay.json, for go build -overlay, and the runtime's edited files into this `DIR`")
+	flag.StringVar(&o.binary, "binary", "", "run this `FILE`, which was built with the overlay")
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "seeds:", err)
@@ -62,8 +62,9 @@ func run(o options) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if o.build != "" {
-		return build(ctx, dir, o.build)
+	if o.overlay != "" {
+		_, err := writeOverlay(o.overlay)
+		return err
 	}
 	if o.binary == "" {
 		o.binary = filepath.Join(dir, "sim.test")

@@ -38,6 +38,10 @@ var edits = []edit{
 	{"runtime/rand.go", "func rand() uint64 {", "@if true { return seededRand() };"},
 	{"runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:]); @"},
 
+	// crypto/rand, for the tests that do not seed it themselves.
+	{"crypto/internal/sysrand/rand.go", "import (", `@ seeded "math/rand/v2";`},
+	{"crypto/internal/sysrand/rand.go", "func Read(b []byte) {", "@if true { for i := range b { b[i] = byte(seeded.Uint32()) }; return };"},
+
 	// A map with pointers for keys is in the order of their addresses, which vary.
 	{"context/context.go", "children map[canceler]struct{} //", "born int; children map[canceler]int //"},
 	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
