@@ -1767,3 +1767,9 @@ ESTALE from the open, from any other call or for any other directory is still a 
 
 A second reader (a model), who did not write it, agrees that the old test was wrong. The call took 10 ms, and after `rmdir` ESTALE takes 2 s, so the cause was probably a rollback. A cause that removed no directory during the call would fail the new judge too.
 The successor is as strict but for one case: it allows ESTALE within 2 s of an `rmdir`. "Random calls that race" in `TestMounts` still refuses that. It would also refuse a right ESTALE, if a call stalled there for 2 s between its open and its listing.
+
+## Level 3 is no longer served
+
+`TestHalfATakeShowsAcrossAnUpgrade` wrote its frames while the cluster served at level 3, which this release raises before it serves. It now opens a cluster in which bd3f0ca6 itself
+played those saves and that touch, and demands the same verdicts before and after `upgrade finish`, and of the copy. Its last part asked for counts as a mount of level 3 did.
+That went with the code that made them up, since no such mount is admitted.

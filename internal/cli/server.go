@@ -2,8 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +36,12 @@ func (f *serverFlags) register(cmd *cobra.Command, metasUsage string) {
 	registerInsecure(cmd, &f.insecure)
 	f.daemonFlags.register(cmd)
 	cmd.Args = cobra.NoArgs
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return f.check(cmd) }
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := f.check(cmd); err != nil {
+			return err
+		}
+		return f.keepLocksPrivate()
+	}
 }
 
 func (f *serverFlags) check(cmd *cobra.Command) error {
@@ -46,6 +56,17 @@ func (f *serverFlags) check(cmd *cobra.Command) error {
 		return fmt.Errorf("other machines cannot reach this node at %q: give its name with --advertise HOST:PORT", f.advertise)
 	}
 	return checkExposure(f.listen, f.credential != "" || f.insecure, "--credential (see 'realmfs init')")
+}
+
+// keepLocksPrivate precedes a node's start. Any user who may read its lock files could lock them, and so keep it from starting.
+func (f *serverFlags) keepLocksPrivate() error {
+	syscall.Umask(0o077)
+	for _, lock := range []string{"LOCK", "index/LOCK"} { // Earlier releases let everybody read them.
+		if err := os.Chmod(filepath.Join(f.data, lock), 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // network refuses a client's credential before anything is written to the disk.

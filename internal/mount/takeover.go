@@ -106,7 +106,7 @@ func (l *lobby) restore(config Config) (err error) {
 	if err := state.addTags(l.ctx, restored.Tag); err != nil {
 		return err
 	}
-	if l.kernel, err = device.Restore(state.Device, l.dir, l, options(config), config.Log); err != nil {
+	if l.kernel, err = device.Restore(state.Device, l.dir, l.served(config), options(config), config.Log); err != nil {
 		return err
 	}
 	var nodes []*node

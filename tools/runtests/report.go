@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/margin"
 )
 
 // A report prints each failure when it happens, and again in brief at the end,
@@ -54,7 +54,7 @@ func count(output string) tally {
 		case "ATTR":
 			if len(words) > 4 && words[3] == "known-bug" {
 				t.known[test] = strings.Join(words[4:], " ")
-			} else if len(words) > 4 && words[3] == labtest.MarginKey {
+			} else if len(words) > 4 && words[3] == margin.Key {
 				t.margins = append(t.margins, strings.Join(words[4:], " "))
 			}
 		case "PASS:":
@@ -83,7 +83,7 @@ func (r *report) add(job result) {
 	for _, outcome := range t.known {
 		r.known[outcome] = true
 	}
-	if thin := labtest.Margin("the whole job", job.took, job.limit); thin != "" {
+	if thin := margin.Thin("the whole job", job.took, job.limit); thin != "" {
 		t.margins = append(t.margins, thin)
 	}
 	for _, thin := range t.margins {

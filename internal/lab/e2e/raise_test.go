@@ -9,11 +9,12 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
 
-// Before the raise, half a take is saved, and the rest is touched.
+// bd3f0ca6, of level 3, saved frames 1 to 3 in both directories. After the time in the file since, it saved
+// all again in whole. In touched it saved only two again, and touched the third.
 const takesAcrossTheRaise = `
 cd "$0/mnt/0"
-mkdir touched whole copy
-save() { for frame in "${@:2}"; do head -c 900 /dev/urandom >"$1/smoke.$frame.bgeo"; sleep 0.01; done; }
+since=$(<"$0/since")
+mkdir copy
 verdict() {
 	for _ in {1..100}; do # Word of the last close takes a moment.
 		name=look-$((++looks))
@@ -23,14 +24,6 @@ verdict() {
 	done
 	[[ $said == *"\"verdict\": \"$2\""* ]] || { echo "$1 is not $2: $said"; return 1; }
 }
-save touched 1 2 3
-save whole 1 2 3
-sleep 1
-since=$(date --iso-8601=seconds)
-sleep 0.01
-save touched 1 2
-touch touched/smoke.3.bgeo
-save whole 1 2 3
 verdict touched mixed
 verdict whole complete
 until realmfs upgrade finish --dir "$0"; do ((++tries < 100)); sleep 0.3; done
@@ -40,7 +33,7 @@ realmfs sync "touched/.snap/$name" copy
 verdict copy mixed
 `
 
-// The data is that of the last release. Its ports need a network namespace.
+// The ports in the data need a network namespace.
 func TestHalfATakeShowsAcrossAnUpgrade(t *testing.T) {
 	t.Parallel()
 	labtest.NeedFUSE(t)
@@ -52,7 +45,7 @@ func TestHalfATakeShowsAcrossAnUpgrade(t *testing.T) {
 	}
 	dir := labtest.Dir(t)
 	labtest.Adopt(t, dir)
-	script := `ip link set lo up; tar -C "$0" -xf testdata/releases/ebf2288e.tar.xz
+	script := `ip link set lo up; tar -C "$0" -xf testdata/half-a-take-of-level-3.tar.xz
 		trap 'cd /; realmfs down --dir "$0"' EXIT
 		realmfs up --dir "$0" --detach` + takesAcrossTheRaise
 	cmd := exec.CommandContext(t.Context(), "unshare", "--net", "bash", "-euc", "looks=0 tries=0; "+script, dir)

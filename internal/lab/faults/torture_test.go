@@ -9,6 +9,7 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/faults"
 	"github.com/realmfs/realmfs/internal/lab/history"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/margin"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -31,8 +32,8 @@ func tortureWith(t *testing.T, program string, flags ...string) history.Report {
 	if err := json.Unmarshal(output, &report); err != nil {
 		t.Fatalf("no report: %v", err)
 	}
-	labtest.NoteWait(t, "a call beside faulted clients", report.CalmWait.Length, history.CalmLimit)
-	labtest.NoteWait(t, "a call beside faulted servers", report.MinorityWait.Length, history.MinorityLimit)
+	margin.Note(t, "a call beside faulted clients", report.CalmWait.Length, history.CalmLimit)
+	margin.Note(t, "a call beside faulted servers", report.MinorityWait.Length, history.MinorityLimit)
 	var text strings.Builder
 	report.Print(&text)
 	if t.Log(&text); len(report.Violations) > 0 {

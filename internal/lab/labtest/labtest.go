@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/lab/margin"
 	"github.com/realmfs/realmfs/internal/local"
 )
 
@@ -203,7 +204,7 @@ func Eventually(t testing.TB, limit time.Duration, check func() error) {
 		err := check()
 		if err == nil {
 			_, file, line, _ := runtime.Caller(1)
-			NoteWait(t, fmt.Sprintf("the wait at %s:%d", filepath.Base(file), line), time.Since(began), limit)
+			margin.Note(t, fmt.Sprintf("the wait at %s:%d", filepath.Base(file), line), time.Since(began), limit)
 			return
 		}
 		if time.Since(began) > limit {

@@ -73,10 +73,11 @@ var mayImport = map[string][]string{
 
 	"internal/lab": {
 		"client", "internal/admin", "internal/mount/control", "internal/snapshot/frames", "internal/lab/history", "internal/local",
-		"internal/meta", "internal/meta/replica", "internal/store", "internal/wire/transport",
+		"internal/lab/margin", "internal/meta", "internal/meta/replica", "internal/store", "internal/wire/transport",
 	},
 	// The judge shares no code with what it judges.
 	"internal/lab/history": nil,
+	"internal/lab/margin":  nil,
 	"internal/cli": {
 		"client", "internal/admin", "internal/mount/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/snapshot/frames", "internal/meta", "internal/cli/monitor", "internal/mount", "internal/store",
@@ -85,7 +86,7 @@ var mayImport = map[string][]string{
 		"internal/snapshot/copier", "internal/snapshot/send", "internal/snapshot/mirror", "internal/pin", "internal/take", "internal/process/users", "internal/process/workdir",
 	},
 	"cmd":   {"internal/cli"},
-	"tools": nil,
+	"tools": {"internal/lab/margin"},
 
 	"internal/lab/e2e": nil, // Programs that tests build.
 }

@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +19,12 @@ func TestSamba(t *testing.T) {
 	for _, tool := range []string{"unshare", "ip", "smbd", "smbclient", "pdbedit", "setfacl"} {
 		labtest.NeedTool(t, tool)
 	}
-	cluster, signals := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2}), labtest.Dir(t)
+	asGateway := func(node local.Node, cmd *exec.Cmd) {
+		if node.Kind == local.Mount && node.Index == 0 {
+			cmd.Args = append(cmd.Args, "--no-world-write")
+		}
+	}
+	cluster, signals := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: asGateway}), labtest.Dir(t)
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)

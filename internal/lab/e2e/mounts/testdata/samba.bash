@@ -88,6 +88,17 @@ for dir in locked sticky; do
 done
 test -e "$A/sticky/hers"
 
+# Nor may everybody write what is put into a folder that everybody may write, with an ACL or without.
+mkdir -m 777 "$A/open" "$A/listed"
+setfacl -m g:2000:rwx,d:g:2000:rwx "$A/listed"
+for dir in sticky open listed; do
+  user=nobody smb "put frame $dir/new; mkdir $dir/folder; put frame $dir/folder/new"
+  test -e "$A/$dir/folder/new"
+  smbcacls //127.0.0.1/shows "$dir/new" -U nobody%secret --add ACL:Everyone:ALLOWED/0/FULL
+  is '' find "$A/$dir" -mindepth 1 -perm -o+w
+done
+as 1001:2000 tee -a "$A/listed/folder/new" </dev/null
+
 # The gateway is fenced while one user has a file open, and another's copy has stalled. The others go on, and the copy fails aloud.
 await() { echo "waiting for $*" && until "$@"; do sleep 0.05; done; }
 ask() { touch "$SIGNALS/$1" && await test ! -e "$SIGNALS/$1"; }
