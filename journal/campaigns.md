@@ -319,7 +319,7 @@ Run 19 (seed 930022, 44 faults, 2,331 cases) had that mended, and found nothing.
 The checker wrote none of the product's code. Fixes were still landing, so the runs are of several commits, from **fd6abf4** to **6bbb8da**, and each row below names its own.
 **No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
 
-- **Snapshots held part of a `writev`** in runs 10, 13, 17, 30, 33 and 37, always one made through the mount in a container. That is [what is left of a known bug](limits/bug-mount-write-cut-in-half.md).
+- **Snapshots held part of a `writev`** in runs 10, 13, 17, 30, 33 and 37, always one made through the mount in a container. That is [what is left of a known bug](bug-mount-write-cut-in-half.md).
 - **`..` from a moved directory gave ESTALE** while servers were faulted, in runs 10, 17 and 30. That is [a new bug](fixed/bug-check-dotdot-fails-during-an-outage.md), which came with a fix, and has since been fixed.
 - **On a full cluster, all changes of a mount stood still for 50 s** in run 25, and writes waited up to 111 s for ENOSPC. The judge excuses that. We don't: it is [a new bug](fixed/bug-check-full-cluster-holds-up-deleting.md), which came with two fixes. The standstill has since been fixed, except for cached writes.
 - **A forced recovery on current disks repeated a whole rollback** in run 20. That did no harm there, but it [could take later saves out of a shot](fixed/bug-check-recovery-on-latest-disks-undoes-saves.md), which is fixed now.
@@ -377,7 +377,7 @@ servers are killed or paused, and checks the answers at once. None found a breac
 The checker wrote none of the product's code. Fixes were still landing, so the runs are of several commits, from **afa6f75** to **80a2bac**, and each row below names its own. Most had this check's [changes to the judge](test-changes.md#known-failures-hide-no-new-ones) on top.
 **No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
 
-- **Snapshots held part of a `writev`** in many runs with `--wide`, always one made through the mount in a container. That is [what is left of a known bug](limits/bug-mount-write-cut-in-half.md).
+- **Snapshots held part of a `writev`** in many runs with `--wide`, always one made through the mount in a container. That is [what is left of a known bug](bug-mount-write-cut-in-half.md).
 - **All changes through the mount in a container stalled for 5 s at a time** in runs 1 and 30, so that removing a tree took 20 s. That was [a new bug](fixed/bug-mount-change-waits-for-the-top-that-it-has-locked.md), which came with a fix, and is fixed.
   Runs 31 and 12 provoked it as run 30 did, and no longer had it.
 - **`..` from a moved directory gave ESTALE after 32 s** in run 11, in the container, and took 5.1 s in run 12. That too is [what is left of a known bug](fixed/bug-mount-dotdot-acts-in-old-parent.md).

@@ -37,7 +37,7 @@ After a fence it takes the files as they are, and it misses a lost first store t
 - A container without privileges borrowed the host's mount for git, SQLite with a mapping, snapshots and `realmfs pin`.
 - A mount served its own container, and one nested in that, also in a user namespace. Such a mount of bd3f0ca6 was remounted with a file open.
 - Locks end if a worker of the kernel closes the last descriptor, as after io_uring. An outsider's `stat` left pinned tasks their snapshot.
-- Of 52 reproducers of earlier bugs, 48 were right. Two show limits, as before: [appends](limits/bug-mount-append-goes-to-wrong-place.md) and [cut writes](limits/bug-mount-write-cut-in-half.md). Nine of eleven cases from the field were right. The other two of each have a mount in a container serve the host, and can no longer set that up.
+- Of 52 reproducers of earlier bugs, 48 were right. Two show limits, as before: [appends](limits/bug-mount-append-goes-to-wrong-place.md) and [cut writes](bug-mount-write-cut-in-half.md). Nine of eleven cases from the field were right. The other two of each have a mount in a container serve the host, and can no longer set that up.
 
 ## Not tried
 

@@ -18,7 +18,7 @@ Only the chosen side of each was built here. An earlier toy had tried the first 
 | The wait counts from when the receiver is known to have run: its next request, or its state in procfs. | A fixed margin of 0.2 s. | A shard bans a holder that often takes over 0.1 s. For the same reason a name lasts only 50 ms. Without procfs, a call that ends at a lookup would look like a pause. |
 | The wait holds the client's lock. | Delaying only the acknowledgement. | Polls would spin on the unacknowledged recall. A surrender, a new leader, an eviction and a lost session would each need a rule. The price is that the whole mount stops for about 80 ms, at most once in 3 s. |
 | Cached handles follow [the existing rules](page-cache.md), plus a wait of 0.2 s between dropping padding and raising the size. | A node for each version, which the mount updates by its own writes. | That fails for running programs and read-only mounts, and is a second design beside the first. |
-| Without the option, only a file whose first page shows a program gets cached handles. | Every file that has pages. | A paused cached read can give zeros beside an append, and nobody appends to a program. That still weakened a promise, and [has been taken back](limits/bug-check-read-beside-overwrite-gives-zeros.md). |
+| Without the option, only a file whose first page shows a program gets cached handles. | Every file that has pages. | A paused cached read can give zeros beside an append, and nobody appends to a program. That still weakened a promise, and [has been taken back](bug-check-read-beside-overwrite-gives-zeros.md). |
 
 ## Figures
 

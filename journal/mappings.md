@@ -1,6 +1,6 @@
 # Mappings, the page cache and whole writes
 
-Parts of this have been replaced: live files are [read past the kernel's cache](limits/bug-check-read-beside-overwrite-gives-zeros.md), and a write-back
+Parts of this have been replaced: live files are [read past the kernel's cache](bug-check-read-beside-overwrite-gives-zeros.md), and a write-back
 [is compared with its original](fixed/bug-mount-mapping-overwrites-other-mounts-writes.md) after all. `internal/mount/pages.go` has the present rules.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Finding the end of a write
 
-**Problem** FUSE does not mark the last piece of a `write`, and a snapshot must hold all of the call or none. The mount [read two files in procfs at each write](limits/bug-mount-write-cut-in-half.md).
+**Problem** FUSE does not mark the last piece of a `write`, and a snapshot must hold all of the call or none. The mount [read two files in procfs at each write](bug-mount-write-cut-in-half.md).
 That made small writes several times slower, and did not work in a pid namespace of the mount's own. There, 146 of 186 snapshots held part of a `writev` of 1,000 scan lines, with no fault.
 
 **Decision** The kernel keeps the inode locked for a whole call. So the mount treats consecutive pieces as one run, and looks for a call's end only when a commit needs one (`internal/mount/runs.go`, `marker.go`).

@@ -18,7 +18,7 @@ They would remove most cached writes, which are behind several bugs. But no `fsy
 | Option | Verdict |
 |---|---|
 | Confirm each piece | Tried. Snapshots hold parts of writes, and `TestPageCache` fails. |
-| Confirm only the last piece, which the traced call's length shows | A fence in the middle confirms bytes that are lost. That was [tried for `RWF_SYNC`](limits/bug-mount-write-cut-in-half.md), and taken out. |
+| Confirm only the last piece, which the traced call's length shows | A fence in the middle confirms bytes that are lost. That was [tried for `RWF_SYNC`](bug-mount-write-cut-in-half.md), and taken out. |
 | **Keep them cached, and wait where the pages could mislead** | Chosen, for [appends](fixed/bug-stalled-append-shows-at-a-former-end.md) and for [padding](fixed/bug-slow-drop-uncovers-false-zeros.md). Kernels before 6.6 need that code anyway. |
 
 Handles with `O_APPEND` [have since become direct](appends-past-the-pages.md).

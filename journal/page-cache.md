@@ -4,7 +4,7 @@
 
 The kernel keeps a size and pages for mappings, `sendfile` and cached handles, and pads the last page with zeros. It gives those out as the file's bytes
 if its size is too great, if the size rises over the page, or if a thread that has taken a smaller size clears the page late. That made
-[three](limits/bug-check-read-beside-overwrite-gives-zeros.md) [related](fixed/bug-mount-write-uncovers-false-zeros.md) [bugs](limits/bug-check-read-beside-truncate-gives-zeros.md).
+[three](bug-check-read-beside-overwrite-gives-zeros.md) [related](fixed/bug-mount-write-uncovers-false-zeros.md) [bugs](limits/bug-check-read-beside-truncate-gives-zeros.md).
 
 Their fixes had grown to 974 lines in six files. Any caller's `stat` could change the kernel's size, so the mount kept a model of which threads had acted on
 their answers. A thread that made no further request was taken to have run after 250 ms.

@@ -24,7 +24,7 @@ quiet virtual machine of 32 cores, through FUSE and with fsync. Both had read le
 
 Four costs are large:
 
-- Live files are [read past the kernel's cache](limits/bug-check-read-beside-overwrite-gives-zeros.md), so each `read` is a request to the mount.
+- Live files are [read past the kernel's cache](bug-check-read-beside-overwrite-gives-zeros.md), so each `read` is a request to the mount.
 - A virtual machine [takes no read leases](fixed/bug-reads-paused-vm-mount.md) unless it is given `--read-leases`, so a task makes about 10,500 calls, in place of 327 and then 10.
   Since these runs, [each `read` and `fstat` of a live file asks a server there too](fixed/bug-paused-vm-reads-old-bytes.md), which made small reads eight times slower.
 - The measured build looked in procfs at each write, which is the likely reason why its small writes are three to five times slower. [A marker](marker.md) has replaced that.
@@ -106,7 +106,7 @@ The machines' speeds differ. Times are medians in seconds with their range, of s
 
 Of the first task's calls, 260 read data and 57 read metadata. The second task is bound by FUSE: the kernel [caches no live name](no-names-in-the-kernel.md),
 so it sends the mount about 8,300 requests. On a local disk a task takes 0.01 to 0.02 s.
-These figures are from before live files were read past the kernel's cache, [which made a warm task slower](limits/bug-check-read-beside-overwrite-gives-zeros.md).
+These figures are from before live files were read past the kernel's cache, [which made a warm task slower](bug-check-read-beside-overwrite-gives-zeros.md).
 
 **Other programs**, 2 ms away. Each cell has a first and a second run on one mount. Each system ran once, on a machine of its own.
 

@@ -446,7 +446,7 @@ A second reader found these as strict: the unlink still fails with EIO, only the
 
 ## The rules for a short page
 
-`TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](limits/bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
+`TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
 The old one allowed a short answer without a measurement in four cases, and the new one allows it in none. The tests of a shrunk file's last page now end with a `sendfile`, and no longer need root.
 
 `TestAnAsynchronousReadSeesAFileGrowInAContainer` has lost its mark, and waits up to 30 s as its sibling does. Its demand of 2 s has moved to a marked test with many files.
@@ -475,7 +475,7 @@ The reproducer of [mapped stores](fixed/bug-mount-mapped-store-missing-before-do
 `TestASplitWritePutsOffTheCutUntilItEnds` logs its piece with `WritePiece`, which replaces two calls. Its checks are unchanged.
 A second reader found both as strict: the reproducer's first case is the first step of "mapped stores precede later changes".
 
-That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](limits/bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
+That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
 "each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged.
 A further reader found the shared helper as strict, and the marked test stricter about wholeness. The old case also checked that all of a call that has returned is in another mount's snapshot, which nothing did any more.
 "each piece under RWF_DSYNC is confirmed" now checks that too.
@@ -629,7 +629,7 @@ No limit, timing, workload or seed has changed. A second reader agrees with all 
 
 | Change | Why | Why it is as strict |
 |---|---|---|
-| A snapshot with the start of an unconfirmed write from the container's mount is reported as `whole writes in a container`. | A report has ten violations for each promise. In seed 950001 [the known bug](limits/bug-mount-write-cut-in-half.md) took all ten, so a torn write on another mount would not have shown. | It is still a violation, and fails the run. Any other mount, a confirmed write, zeros, or old bytes that are gone stay `whole writes` (`TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug`). |
+| A snapshot with the start of an unconfirmed write from the container's mount is reported as `whole writes in a container`. | A report has ten violations for each promise. In seed 950001 [the known bug](bug-mount-write-cut-in-half.md) took all ten, so a torn write on another mount would not have shown. | It is still a violation, and fails the run. Any other mount, a confirmed write, zeros, or old bytes that are gone stay `whole writes` (`TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug`). |
 | A rollback may get ECANCELED during a forced recovery. | That is [documented](../docs/recovery.md), and failed seed 940032. | Not a clone, and at no other time. Such a rollback must now not have happened though its mount was fenced, which the judge did not demand before. Three stories. |
 | In a solo area, a snapshot whose request failed may be missing. | The load reads and deletes it in case it exists, and the judge took ENOENT for a lost snapshot, four times in seed 950022. Outside those areas it has always allowed that. | The request's own error still needs a fault. Once it has succeeded, or a reading has, ENOENT is a violation as before. Two stories. |
 
@@ -1143,7 +1143,7 @@ names no node. That is stricter: nothing is excused, the first try must succeed,
 
 `TestGetcwdSeesAnotherMountsMove` and `TestTheOffsetAfterAnAppendIsTheEnd` asked for what the kernel decides alone. "getcwd follows after any use of the directory" and `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pin what is safe.
 `TestAReadIntoAMappingStaysBesideAnotherMmap` was a race. `TestAReadIntoAMappingSurvivesTheDropOfItsPages` forces that moment, for two more causes too.
-`TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has three more kinds of change, with the same limits. `TestAProgramIsReadPastTheKernelsPages` replaces the test that a library keeps its pages, which [is no longer meant](limits/bug-check-read-beside-overwrite-gives-zeros.md).
+`TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has three more kinds of change, with the same limits. `TestAProgramIsReadPastTheKernelsPages` replaces the test that a library keeps its pages, which [is no longer meant](bug-check-read-beside-overwrite-gives-zeros.md).
 
 ## A write that may be an append gets EINTR
 
@@ -1617,7 +1617,7 @@ Entries above cover these 47 only by their kind. A second reader (a model) compa
 | `TestAnUnseenWriterThatDiesLeavesItsFileUnfinished` | `TestAnUntracedWriterThatDiesLeavesItsFileUnfinished` |
 | **Marked as known bugs then, so they demanded nothing, and with no successor** | |
 | `TestAClientWhoseClocksHaveStoppedReadsNothingOld` | It showed [a limit](limits/bug-hidden-hypervisor-gets-leases.md) of `--read-leases`. |
-| `TestAShardOfTheFirstReleasesCanTellARecoveryOfItsRollback` | It showed [a limit](limits/bug-first-releases-torn-rollback-is-unnoticed.md). |
+| `TestAShardOfTheFirstReleasesCanTellARecoveryOfItsRollback` | It showed [a limit](bug-first-releases-torn-rollback-is-unnoticed.md). |
 | `TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages` | It showed [a limit](limits/bug-mount-read-into-mapping-lost.md). |
 | `TestAWriterThatDiesAfterItsUnmappingLeavesItsFileFinished` | It demanded [a guess](fixed/bug-crash-after-munmap-spoils-a-finished-frame.md). The report now says only that the writer died. |
 | `TestAMirrorOfTheLastReleaseWaitsForASnapshotThatIsBeingChecked` | That release was of level 2, which `TestEndsConnectIfTheirLevelsOverlap` shuts out. |

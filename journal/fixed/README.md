@@ -5,6 +5,7 @@ A few of these turned out to be no bugs.
 <!-- go run ./tools/buglists writes this list. -->
 - [A page of names mixed two states](bug-a-page-of-names-mixed-two-states.md)
 - [Accepting a forced recovery left the cluster without any backup](bug-accepted-recovery-expires-the-last-backup.md)
+- [Any local user could keep the nodes of a stopped cluster from starting](bug-access-any-user-keeps-a-node-from-starting.md)
 - [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md)
 - [With `realmfs pin --live`, a user changes and deletes files of a read-only volume](bug-access-pin-writes-to-a-read-only-volume.md)
 - [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md)
@@ -93,6 +94,7 @@ A few of these turned out to be no bugs.
 - [On a container's mount, a task that root pins for a group's member is refused its show](bug-desk-pin-refuses-a-group-member-in-a-container.md)
 - [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md)
 - [After a chmod, reads waited for a paused writer on another mount](bug-desk-read-waits-for-a-paused-writer-after-a-chmod.md)
+- [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md)
 - [`df` showed a size of 0 on a new cluster, and after a change of leader](bug-df-shows-no-space.md)
 - [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md)
 - [A user's diffs fill the memory of a shared mount](bug-diffs-fill-a-mounts-memory.md)

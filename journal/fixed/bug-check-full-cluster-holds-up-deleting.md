@@ -13,7 +13,7 @@ The reproducer's deletion takes 30 s. It takes none without the `pwrite`, or at 
 
 **Fix** A write lets go of its file while it waits for room (`Write.StepAside`), and afterwards begins again as if its request had only just come. Write-backs pass it, and may take the stores' margins.
 The write itself still waits for up to 90 s while room is said to be coming, and its attempts come on top of that. That is by design.
-A cached write does not let go, since [that tore it](../limits/bug-write-back-saves-part-of-a-waiting-write.md). A write-back could leave out its bytes, but would then also leave out the earlier stores that they have covered.
+A cached write does not let go, since [that tore it](../bug-write-back-saves-part-of-a-waiting-write.md). A write-back could leave out its bytes, but would then also leave out the earlier stores that they have covered.
 So once a write-back waits behind it, it asks for room as that write-back would, and may take the margins (`Write.HoldsUpWriteBack`). The rest of a write that has begun still gives up after keeping others waiting for 8 s, or it would cost a fence.
 If even the margins are gone, the write-back could not go on by itself either: that is [another bug](../limits/bug-deleting-waits-behind-writes-without-room.md).
 
@@ -23,7 +23,7 @@ in `client/room_faults_test.go`. Each fails without its part.
 
 **Cost** Each write-back that waits lets a piece of a cached write, of up to 508 KiB, into the margins.
 
-**Attack** A second reader found, and showed on a real mount, that [a write-back saved part of a cached write](../limits/bug-write-back-saves-part-of-a-waiting-write.md).
+**Attack** A second reader found, and showed on a real mount, that [a write-back saved part of a cached write](../bug-write-back-saves-part-of-a-waiting-write.md).
 The rest was only read. The nodes are locked again in the same order and without the client's lock, on every way out, and the basis is taken afresh.
 A truncation never needed these locks, and a write-back could already come between two pieces.
 Another reader found no fault in the part for cached writes. Without `HoldsUpWriteBack`, its test's deletion took 179 s.

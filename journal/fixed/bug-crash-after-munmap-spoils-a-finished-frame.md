@@ -6,7 +6,7 @@
 
 **Seen** A program closed its file, filled the mapping, called `msync` and `munmap`, and at once died of a signal. About 80 of 100 such files stayed "still being written". A signal 5 ms later did no harm, and the last release calls them all finished.
 
-**Cause** The fix for [unseen deaths](../limits/bug-unseen-death-leaves-a-finished-file.md) asks how a mapper has ended when the RELEASE is handled. The kernel sends that in the background.
+**Cause** The fix for [unseen deaths](../bug-unseen-death-leaves-a-finished-file.md) asks how a mapper has ended when the RELEASE is handled. The kernel sends that in the background.
 
 **At level 3** There was no fix. We keep the other fix, since without it half a cache is called safe. `truncate -s +0` clears the mark.
 

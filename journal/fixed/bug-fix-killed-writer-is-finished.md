@@ -8,7 +8,7 @@
 
 **Cause** Any change cleared the mark, and a handle knew only its opener and its last writer.
 
-**Fix** A handle knows all its writers and the processes between them and the opener. From level 3, a handle that only goes on writing keeps the mark, and a picture or cache loses it only by a truncation or a whole overwrite. [Some deaths cannot be seen yet](../limits/bug-unseen-death-leaves-a-finished-file.md).
+**Fix** A handle knows all its writers and the processes between them and the opener. From level 3, a handle that only goes on writing keeps the mark, and a picture or cache loses it only by a truncation or a whole overwrite. [Some deaths cannot be seen yet](../bug-unseen-death-leaves-a-finished-file.md).
 
 **Test** killed-writer.sh in internal/lab/e2e/mounts.
 

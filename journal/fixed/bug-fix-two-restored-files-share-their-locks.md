@@ -12,4 +12,4 @@
 
 **Test** `TestTwoFilesThatRollbacksMadeOfOneShareNoLock` in `internal/lab/sim`. The reproducer says "right".
 
-**Cost** Two more reads for each restored file. An earlier copy that the shard does not find [passes no locks on](../limits/bug-fix-rollback-frees-a-remade-lock-file.md).
+**Cost** Two more reads for each restored file. An earlier copy that the shard does not find [passes no locks on](../bug-fix-rollback-frees-a-remade-lock-file.md).

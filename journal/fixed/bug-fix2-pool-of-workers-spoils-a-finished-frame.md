@@ -6,7 +6,7 @@
 
 **Seen** Forked workers filled a mapped frame, and got SIGTERM at the end of `with Pool()`. It stayed "still being written". The last release was right.
 
-**Cause** The fix for [unseen deaths](../limits/bug-unseen-death-leaves-a-finished-file.md) counted any signal of any process that had faulted.
+**Cause** The fix for [unseen deaths](../bug-unseen-death-leaves-a-finished-file.md) counted any signal of any process that had faulted.
 
 **Fix** SIGTERM counts only for a process that has opened the file or called `write`. If the whole job gets it, the opener does too.
 

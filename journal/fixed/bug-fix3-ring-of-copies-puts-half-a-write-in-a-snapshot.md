@@ -11,7 +11,7 @@
 **What failed** Starting the 3 s again whenever the client finds itself in [a ring](bug-fix-crossed-copies-from-mappings-deadlock.md). Both runs still had a cut, after 0.5 or 1 MB, so that was taken out.
 By reading, one mount can also wait for itself: the fill waits for the release of the source's lease, whose commit waits for the write.
 
-**Fix** A copy [takes its source's lease before its first piece](../no-page-without-the-lease.md#rings-of-copies), so the source no longer stalls it. Other stalls of an untraced write are [a limit](../limits/bug-mount-write-cut-in-half.md).
+**Fix** A copy [takes its source's lease before its first piece](../no-page-without-the-lease.md#rings-of-copies), so the source no longer stalls it. Other stalls of an untraced write are [a limit](../bug-mount-write-cut-in-half.md).
 
 **Cost** An untraced write of 508 KiB or more takes the leases of all files that are mapped for writing on its mount.
 

@@ -4,7 +4,7 @@
 
 **Seen** A header that was stored while a copy filled in the rest of the file was gone after `msync` had succeeded.
 
-**Cause** It came when the mount began to [answer that call itself](../limits/bug-check-read-beside-overwrite-gives-zeros.md). Afterwards the kernel discards every page that the range touches, with its stores.
+**Cause** It came when the mount began to [answer that call itself](../bug-check-read-beside-overwrite-gives-zeros.md). Afterwards the kernel discards every page that the range touches, with its stores.
 The mount left the copy to the kernel if a mapping was in use, but one can come into use during the call.
 
 **Fix** The mount copies only to whole pages at or beyond the target's end, as `cp` asks. So the discarded pages have none of the file's other bytes. A store to the very bytes that a call is copying may still lose to it.

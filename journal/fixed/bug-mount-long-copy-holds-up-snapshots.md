@@ -4,7 +4,7 @@
 
 **Seen** On the same mount, `mkdir .snap/s` returned only when a copy of 400 MiB had ended.
 
-**Cause** It came when the mount began to [answer `copy_file_range` itself](../limits/bug-check-read-beside-overwrite-gives-zeros.md), for up to 2 GiB at once. The kernel keeps the target locked for the call,
+**Cause** It came when the mount began to [answer `copy_file_range` itself](../bug-check-read-beside-overwrite-gives-zeros.md), for up to 2 GiB at once. The kernel keeps the target locked for the call,
 and a rename waits for that with the directory locked.
 
 **Fix** A call copies at most 8 MiB, so it holds the lock no longer than a `write` of that size.

@@ -4,7 +4,7 @@
 
 **Kind** Lost data.
 
-**Seen** Only since [writes of any length are whole](../limits/bug-mount-write-cut-in-half.md), so in no release. In a simulation, one write took the stores 36 s, and another client wanted its file. The mount was fenced for ignoring the recall,
+**Seen** Only since [writes of any length are whole](../bug-mount-write-cut-in-half.md), so in no release. In a simulation, one write took the stores 36 s, and another client wanted its file. The mount was fenced for ignoring the recall,
 and lost its accepted writes. A write of 2 GiB does that below 70 MB/s. With 200 stalled writers, one save made 2.7 million looks into procfs under the client's lock, which would outlast a recall too.
 
 **Cause** A wanted lease was kept for 15 s of waiting for the caller, and time spent waiting for the stores did not count. And each stalled write's timer tried the cut again, which looked at all of them.

@@ -12,7 +12,7 @@
 
 **Cause** Each full piece renews the split write's patience (client/internal/writelog/split.go:70), up to 32 MiB, so for about 60 s. Meanwhile the log is not cut at all (log.go:150), not even for earlier writes of other files, or for a release. (Line numbers are those of 34e1abb.)
 
-**Fix** The mount now [sees that each `write` has returned](../limits/bug-mount-write-cut-in-half.md), so the run is no split write at all. A write that truly is under way holds back nothing: a cut takes its pieces out of the file's change, puts back what they had overwritten,
+**Fix** The mount now [sees that each `write` has returned](../bug-mount-write-cut-in-half.md), so the run is no split write at all. A write that truly is under way holds back nothing: a cut takes its pieces out of the file's change, puts back what they had overwritten,
 and moves them to the next stretch (`client/internal/writelog/carry.go`). Reads still see them, and whole objects are not staged twice. The longest such write does not count against the backlog of the others.
 A caller that cannot be watched may keep a cut waiting for 3 s in all, and any caller may keep a wanted lease for 15 s. Only time in which the mount waits for the caller counts, so an outage cuts no write of up to 32 MiB.
 

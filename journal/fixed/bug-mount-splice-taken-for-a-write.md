@@ -4,7 +4,7 @@
 
 **Kind** Wrong answers.
 
-**Seen** Only since the mount [watches its callers](../limits/bug-mount-write-cut-in-half.md), so in no release. A thread spliced 1,000 bytes into a file, and then began a long `write` behind them.
+**Seen** Only since the mount [watches its callers](../bug-mount-write-cut-in-half.md), so in no release. A thread spliced 1,000 bytes into a file, and then began a long `write` behind them.
 A snapshot that the same mount took meanwhile lacked the 1,000 bytes, which breaks P2. And after a `splice` or an `io_submit`, a thread that went on computing made the mount's next save take 3 s.
 
 **Cause** The kernel counts neither call among a thread's writes. The mount looked at the thread's system call only at a cut, when that could be a later one, or none.

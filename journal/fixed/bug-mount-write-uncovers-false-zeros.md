@@ -7,7 +7,7 @@
 **Seen** With no fault. Another mount lengthened a file, this one wrote or allocated further on, and `sendfile` then gave zeros for the other's bytes, up to the end of a page.
 Beside a local appender and a remote saver, 12 of 140 readings by `sendfile` had up to 30 KB of zeros.
 
-**Cause** The kernel raises its size by itself at the end of a write, which [the rules for pages](../limits/bug-check-read-beside-overwrite-gives-zeros.md) had left out. An old last page stayed, with zeros beyond its end.
+**Cause** The kernel raises its size by itself at the end of a write, which [the rules for pages](../bug-check-read-beside-overwrite-gives-zeros.md) had left out. An old last page stayed, with zeros beyond its end.
 And an append raises the size to where the kernel had placed it, even if a truncation has come between. The mount allowed 250 ms for that, but the write itself waited for so long, for the very read that was measuring.
 
 **Fix** `internal/mount/overshoot.go`. A direct write that leaves a gap, and a `fallocate`, first drop pages that are older than the file. During an append that has landed early, no page is filled short, and those
@@ -22,11 +22,11 @@ If a reader has locked one of those by then, the write waits for the read, and t
 | Tried or weighed | Result |
 |---|---|
 | Refusing that read, like read-ahead | No zeros in 10,174 readings, which confirms the cause. But 1,929 of them failed, and a mapping would get SIGBUS. Not kept. |
-| Lowering the size only by the mount's own lookups | Zeros in 2 of 330 readings. See [the guess](../limits/bug-check-read-beside-overwrite-gives-zeros.md). |
+| Lowering the size only by the mount's own lookups | Zeros in 2 of 330 readings. See [the guess](../bug-check-read-beside-overwrite-gives-zeros.md). |
 | Keeping the kernel from raising the size | It does for every count above 0, and takes the place from its own size before it asks. An error or a count of 0 fails the append. |
 | A node of their own for appenders | Not built. It would use up the one second try that an open has, and inotify watches one node, so `tail -f` would miss the same machine's appends. |
 
-So what is left ends only with [the kernel's copying for `sendfile`](../limits/bug-check-read-beside-overwrite-gives-zeros.md).
+So what is left ends only with [the kernel's copying for `sendfile`](../bug-check-read-beside-overwrite-gives-zeros.md).
 
 **Test** `TestAWriteThatLengthensAFileShowsNoZerosForAnotherMountsBytes` in `internal/lab/e2e/mounts/gaps_test.go`. Its cases fail without their parts of the fix, but for "O_SYNC in the same page", which an earlier rule covers. They pass on Linux 6.1 too. `internal/mount/length_test.go` has the rule for appends.
 The case "appends" of `TestCachedReadsOfShrinkingFiles` marks what is left.
@@ -46,4 +46,4 @@ The new tests passed 60 times, and 20 with the race detector.
 The part for cached writes was read, and ran in [a mixed load](bug-mount-mapped-store-missing-before-done.md) that looked for hangs and not for zeros. It could wait for a slow read after a write's first piece,
 which passes for the write's end where that is guessed. There it now waits 50 ms. That was found by reading, and has no test. By the code, a direct write's drops can pause in the same way, as they could before.
 
-**Since then** [Package pagecache](../page-cache.md) pads no page until the inode's lock shows that such a write is over, and lowers the size before it lets the next append in. If the write waits for that very page, the read gets ESTALE after 2 s. A cached write waits 1 s for old padding to go, and not 50 ms. `TestAFillFailsIfSuchAnAppendDoesNotEnd` fails without the rule. A [preempted reader](../limits/bug-check-read-beside-overwrite-gives-zeros.md) can meet any rise of the size, and is listed by itself.
+**Since then** [Package pagecache](../page-cache.md) pads no page until the inode's lock shows that such a write is over, and lowers the size before it lets the next append in. If the write waits for that very page, the read gets ESTALE after 2 s. A cached write waits 1 s for old padding to go, and not 50 ms. `TestAFillFailsIfSuchAnAppendDoesNotEnd` fails without the rule. A [preempted reader](../bug-check-read-beside-overwrite-gives-zeros.md) can meet any rise of the size, and is listed by itself.

@@ -7,7 +7,7 @@
 **Seen** By reading [the refusal of such writes](../limits/bug-patch-of-lost-bytes-ends-the-session.md), and then on a real mount. A program stored to a mapping just before the lost bytes, and wrote from there into them under `O_SYNC`.
 The write gave EIO. The file then had neither the store nor the write, and `munmap` and `close` succeeded.
 
-**Cause** The kernel copies a cached write over the stores before the mount hears of it. The mount [looks for such stores](../limits/bug-refused-write-loses-the-stores-it-covers.md) before a refusal, but did so only for ENOSPC and EDQUOT.
+**Cause** The kernel copies a cached write over the stores before the mount hears of it. The mount [looks for such stores](../bug-refused-write-loses-the-stores-it-covers.md) before a refusal, but did so only for ENOSPC and EDQUOT.
 
 **Fix** It also looks before this refusal, and before ENFILE, which leaves the write-backs working too (`isRefusal` in `client/write.go`). If the second try fails as well, `msync`, `fsync` and `close` report the loss with EIO.
 

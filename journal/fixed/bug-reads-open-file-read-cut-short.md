@@ -10,6 +10,6 @@
 
 **Test** `TestReadsOfChangingFiles` ("a call by name leaves no old length") in `internal/lab/e2e/mounts/reads_test.go`. It fails without the fix. The reproducer says "right".
 
-**Cost** That of [the read of a file that is saved again](../limits/bug-check-read-beside-overwrite-gives-zeros.md).
+**Cost** That of [the read of a file that is saved again](../bug-check-read-beside-overwrite-gives-zeros.md).
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". Its test also passes on Linux 6.1.

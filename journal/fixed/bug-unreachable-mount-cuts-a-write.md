@@ -31,7 +31,7 @@ That case is now an error, as the last section tells.
 - No request comes back under the lock, so the notification's return does not say where between the pieces it fell. It ends the run only if no piece has come since it was sent, and is repeated otherwise.
 - It waits for as long as the write stalls, so it needs a thread of its own, and a remount must not wait for it.
 - It gives neither the kernel's size nor the call's offset. So the log cannot leave the call out of a commit, and still cuts it after `maxCutDelay`, 3 s. The marked test stalls until the snapshot is done, and would still fail.
-- So the mount must also know that a stalled run is one call, for which we know no way. Otherwise what is left is the case of [any untraced write that stalls](../limits/bug-mount-write-cut-in-half.md).
+- So the mount must also know that a stalled run is one call, for which we know no way. Otherwise what is left is the case of [any untraced write that stalls](../bug-mount-write-cut-in-half.md).
 
 Ruled out: reporting `Unclear` in place of `Hidden` after a failed marker. That moves the cut from 1 s to 3 s, and makes commits wait that long for writes that have ended.
 
@@ -41,7 +41,7 @@ Before a run's first piece, the mount makes sure that a marker will have a way. 
 If it may not, each write that could have a second piece gets EIO, and the log says why. That is any from 256 bytes on, and any through the kernel's pages.
 
 The mount no longer takes silence for the end of a write. A marker can still fail, if a mount without a private copy is unmounted in the middle of a run.
-That run is then treated as [any whose call cannot be placed](../limits/bug-mount-write-cut-in-half.md), and its next piece is checked again.
+That run is then treated as [any whose call cannot be placed](../bug-mount-write-cut-in-half.md), and its next piece is checked again.
 
 **Test** `TestAnUntracedMountThatCannotReachItselfRefusesWritesThatItCouldCut`.
 

@@ -7,7 +7,7 @@
 **Seen** By reading [a neighbouring fix](bug-patch-of-lost-bytes-hides-lost-stores.md), and then on a real mount. A program stored to the last byte of a sparse file of 1 PiB, and wrote from there on under `O_SYNC`.
 The write gave EFBIG. The file then had neither the store nor the write, and `munmap` and `close` succeeded.
 
-**Cause** The size was checked only after the mount's chance to [look for covered stores](../limits/bug-refused-write-loses-the-stores-it-covers.md).
+**Cause** The size was checked only after the mount's chance to [look for covered stores](../bug-refused-write-loses-the-stores-it-covers.md).
 
 **Fix** For a cached write it is checked before (`File.write` in `client/write.go`). A write that covers stores is then taken as far as the file's end, and returns that count.
 

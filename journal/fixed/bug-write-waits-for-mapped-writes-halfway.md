@@ -22,6 +22,6 @@ If it begins one, the pieces before it are whole calls, and can be committed whi
 | Not counting the wait against the 3 s | The circle would never end. |
 | Going on after a while, without looking | A new call could overtake a mapped write, and no snapshot would be marked for it. |
 
-A call that cannot be traced, or that waits beside another write to its file in a container, is still [cut after 3 s, and marked](../limits/bug-mount-write-cut-in-half.md).
+A call that cannot be traced, or that waits beside another write to its file in a container, is still [cut after 3 s, and marked](../bug-mount-write-cut-in-half.md).
 
 **Test** `TestAWriteThatHasBegunWaitsForNoLaterMappedWrite` holds the write-back up by a paused mount. Without the fix the write waits for that mount's fence.

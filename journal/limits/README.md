@@ -1,38 +1,29 @@
 # Bugs that are limits
 
 <!-- go run ./tools/buglists writes this list. -->
-- [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md)
-- [A file that another mount was saving again was read with zeros that it never had](bug-check-read-beside-overwrite-gives-zeros.md)
+- [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md)
+- [RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset](bug-mount-append-goes-to-wrong-place.md)
+- [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md)
 - [A read beside a truncation on the same mount gave zeros](bug-check-read-beside-truncate-gives-zeros.md)
+- [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md)
+- [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md)
+- [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md)
+- [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md)
+- [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md)
+- [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md)
+- [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md)
 - [A removed closed directory with subdirectories leaves the shots below its successor unchecked](bug-closed-forerunner-with-subdirectories-refuses-shots.md)
 - [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md)
-- [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md)
 - [A mapping gets SIGBUS beside a cached write that may be an append](bug-fault-fails-beside-a-cached-append.md)
-- [A recovery does not notice a torn rollback of the first releases](bug-first-releases-torn-rollback-is-unnoticed.md)
-- [A killed viewer leaves a frame unfinished that another program had rewritten through a mapping](bug-fix-killed-viewer-spoils-a-neighbours-frame.md)
-- [A directory's lock is lost when another mount renames the directory](bug-fix-remote-rename-drops-directory-lock.md)
-- [After a rollback, two machines hold a lock whose file was made again](bug-fix-rollback-frees-a-remade-lock-file.md)
 - [A shot that is moved out of a remade directory is unchecked for all who cannot see that one](bug-fix6-published-shot-is-unchecked-for-others.md)
 - [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md)
-- [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md)
-- [A write that comes too late for a rollback is in neither the live tree nor the undo snapshot](bug-late-write-is-overwritten-by-a-rollback.md)
-- [RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset](bug-mount-append-goes-to-wrong-place.md)
-- [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md)
 - [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md)
-- [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md)
 - [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md)
 - [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md)
-- [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md)
-- [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md)
-- [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md)
 - [A write that patches lost bytes costs its whole mount the session](bug-patch-of-lost-bytes-ends-the-session.md)
-- [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md)
 - [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md)
-- [A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered](bug-refused-write-loses-the-stores-it-covers.md)
-- [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md)
-- [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md)
 - [A cached append that gets no processor can be copied over a store](bug-starved-append-covers-a-store.md)
 - [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md)
-- [A writer whose death the mount does not see leaves a finished file](bug-unseen-death-leaves-a-finished-file.md)
-- [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md)
+- [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md)
+- [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md)
 <!-- End of the list. -->

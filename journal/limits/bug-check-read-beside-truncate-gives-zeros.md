@@ -2,11 +2,13 @@
 
 **State** A limit.
 
+**Known issue** Wrong answer, by a race: Beside a truncation on the same machine, `sendfile` or a cached read can get zeros, as on ext4.
+
 **Seen** Up to 1 MiB of zeros, in a quarter of the truncations.
 
 **Cause** The mount answered short while the kernel still had the old size, and the kernel takes no size from a read during a truncation.
 
-**Fix** Reads are direct, as for [the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md). A read that must use the cache is not answered short until the mount has
+**Fix** Reads are direct, as for [the read of a file that is saved again](../bug-check-read-beside-overwrite-gives-zeros.md). A read that must use the cache is not answered short until the mount has
 measured that the kernel has the new size. Before, the truncating thread was taken to have woken after 250 ms.
 
 **No fix is left for the rest.** `splice` puts references to pages into a pipe, and `fuse_do_setattr` calls `truncate_pagecache`, which clears the rest of the last page in place. So a pipe's bytes
@@ -21,8 +23,8 @@ and `TestCachedReadsOfShrinkingFiles` marks the race, which has not shown.
 
 **Limit** A truncation on the same machine turns the bytes that it removes from the last page into zeros, also for a `sendfile`, a `splice` or a read through the kernel's cache that has already taken that page. ext4 does the same. Don't truncate files that are being copied.
 
-**Attack** A second reader read the fix and reran the reproducer, which says "right". `cp` no longer [uses the cache](bug-check-read-beside-overwrite-gives-zeros.md) as a rule. One more run of the marked test showed nothing.
+**Attack** A second reader read the fix and reran the reproducer, which says "right". `cp` no longer [uses the cache](../bug-check-read-beside-overwrite-gives-zeros.md) as a rule. One more run of the marked test showed nothing.
 Nor did six runs with plain reads of a file that was mapped for writing, though those are cached.
-A further reader attacked [the measuring](bug-check-read-beside-overwrite-gives-zeros.md), and the reproducer still says "right". The source of `fuse_do_setattr` and `fuse_splice_read` is as described above.
+A further reader attacked [the measuring](../bug-check-read-beside-overwrite-gives-zeros.md), and the reproducer still says "right". The source of `fuse_do_setattr` and `fuse_splice_read` is as described above.
 
 **Since then** It was run on ext4: after `splice` of "first second" and a truncation to 5 bytes, the pipe has "first" and seven zeros. `TestATruncationClearsOnlyTheSplicedBytesThatItRemoves` has replaced the marked test. Another mount's truncation leaves the pipe alone ("bytes in a pipe stay" in `TestAnOpenFileFollowsAnotherMountsTruncation`).

@@ -2,6 +2,8 @@
 
 **State** A limit.
 
+**Known issue** Wrong answer, by one fault: A whole frame counts as left by a dead writer if a viewer that had it mapped for writing is killed.
+
 **Found by** An independent tester of the mount's fixes (a model).
 
 **Seen** A viewer mapped a frame through `O_RDWR`, and only read. Another program on its mount rewrote the frame through a mapping, and ended well. Once the viewer was killed, the frame was "still being written". ced2b657 calls it finished. This is what [an earlier fix](../fixed/bug-fix-killed-reader-spoils-a-finished-frame.md) leaves.

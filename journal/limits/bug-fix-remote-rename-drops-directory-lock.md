@@ -2,6 +2,8 @@
 
 **State** A limit. It is fixed for a rename within one parent.
 
+**Known issue** Wrong answer, by plain use: A directory's `flock` keeps no other mount out, and is lost when another mount moves that directory.
+
 **Found by** An independent tester of the fixes for pinned tasks (a model). ced2b657 has it too.
 
 **Seen** A program held a `flock` on a directory. Another mount renamed that, and a second program beside the first got the lock by the new name.

@@ -2,6 +2,8 @@
 
 **State** A limit. It is fixed for mounts without `--read-leases`, and for all opens and changes.
 
+**Known issue** Wrong answer, by one fault: With `--read-leases`, a machine whose clocks stop in a pause goes by old names for 0.5 s.
+
 **Found by** The developers listed it as a limit. An independent reviewer (a model) judged that it has a fix.
 
 **Breaks** B12, B14, S7. After a pause that its clocks did not show, such a mount [followed old names](../fixed/bug-reads-paused-vm-mount.md), also to save.

@@ -2,6 +2,8 @@
 
 **State** A limit.
 
+**Known issue** Wrong answer, by plain use: After another mount has appended, the offset after an `O_APPEND` write is too small.
+
 **Seen** `first second ` became `first THIRD  `. A write at 0 went to the end. The offset after an append was 12, in a file of 19 bytes.
 
 **Cause** FUSE does not pass on the flags of one call. The kernel turns an append into a write at its own idea of the end, and sets the offset from that.

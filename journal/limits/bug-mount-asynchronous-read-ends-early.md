@@ -2,16 +2,18 @@
 
 **State** A limit.
 
+**Known issue** Wrong answer, by one fault: While a mount is paused or cut off, a read by io_uring stops at a file's old end.
+
 **Seen** On Linux 7.3, `io_submit` still gave 0 bytes 30 s after the other mount's close. By the kernel's code, io_uring does the same.
 
 **Cause** For a direct handle, the kernel answers an asynchronous read at or beyond its own size without asking. Read-only handles became direct with the fix of
-[the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md), so for them this is new.
+[the read of a file that is saved again](../bug-check-read-beside-overwrite-gives-zeros.md), so for them this is new.
 
 **Fix** No request reaches the mount, so twice a second it asks each shard for the sizes of all its open files there, 256 in a call (`Glance`, `internal/mount/growth.go`).
 It asks properly about those that have grown, and pushes their sizes. The shard keeps nothing between two calls, so a lost answer, a new leader or a file that has just been opened needs no rule.
 
 FUSE allows nothing but pushing. `fuse_direct_IO` returns 0 at or beyond the kernel's size before it makes any request, and the attributes' age plays no part. A size that is too great on purpose would give
-`sendfile` zeros. A cached handle does ask, but has [the zeros](bug-check-read-beside-overwrite-gives-zeros.md) that direct reads ended.
+`sendfile` zeros. A cached handle does ask, but has [the zeros](../bug-check-read-beside-overwrite-gives-zeros.md) that direct reads ended.
 
 | Tried or weighed | Result |
 |---|---|

@@ -5,7 +5,7 @@
 **Kind** Hangs and crashes.
 
 **Seen** On Linux 6.1, [before there was a guard](../mappings.md#a-mount-that-dies-while-it-drops-pages). On 7.3 the same case frees its callers with the guard killed first, since a fatal signal ends the wait there. It was not run again on 6.1.
-On 7.3 too they hung if the mount is killed during [its own lookup](bug-check-read-beside-overwrite-gives-zeros.md). With the guard alive they were freed. A user's mount has no guard where fusectl is not mounted, and says so.
+On 7.3 too they hung if the mount is killed during [its own lookup](../bug-check-read-beside-overwrite-gives-zeros.md). With the guard alive they were freed. A user's mount has no guard where fusectl is not mounted, and says so.
 
 **Cause** A thread that drops pages waits in the kernel for a request, and keeps the device open. Only the device's last close, or an abort, ends the connection.
 A thread that calls its own mount does the same, on any kernel (`gauge.go`, and by the code `stores.go`).

@@ -2,6 +2,8 @@
 
 **State** A limit.
 
+**Known issue** Wrong answer, by one fault: A call that fails because its mount dies may have taken effect.
+
 **Kind** Others.
 
 **Seen** A mount was killed while its `mkdir` waited at the shard. The call failed, and the directory was made.

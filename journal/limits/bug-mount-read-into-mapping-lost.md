@@ -9,7 +9,7 @@
 **Fix** While a file is mappable, the kernel is told no new mtime. Callers of `stat` still get it.
 
 The kernel also drops all pages at each `mmap` of a direct handle, and the mount must drop them when another client has changed the file. FUSE tells of neither the `mmap` nor where a read
-goes, so the mount can neither prevent that loss nor see it. Cached handles would avoid the first, at the price of [zeros](bug-check-read-beside-overwrite-gives-zeros.md) and of cut writes.
+goes, so the mount can neither prevent that loss nor see it. Cached handles would avoid the first, at the price of [zeros](../bug-check-read-beside-overwrite-gives-zeros.md) and of cut writes.
 **Direct reads have widened this**: it took an `O_RDWR` descriptor for the source, and now any will do. They widened it to the `mmap` of any reader too. That is undone for
 descriptors that are opened for reading once the mapping is in use: those are cached.
 
@@ -22,7 +22,7 @@ so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a ca
 
 **Test** `TestRacesWithTheKernelsCache` ("a read into a mapping stays beside a stat") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 
-**Cost** Those cached readers can get [zeros](bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
+**Cost** Those cached readers can get [zeros](../bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". A reader's `mmap` lost 4 MB of a 64 MiB copy, and now loses nothing ("and beside a reader's mmap" in `TestRacesWithTheKernelsCache`). A writer's still does.
 Two cures for the rest were rejected untried. A cached source brings the zeros back, since nothing tells at the open where its reads will go. Finding the destination in procfs and writing the bytes there costs two looks for each read, and a wrong guess would damage a file.

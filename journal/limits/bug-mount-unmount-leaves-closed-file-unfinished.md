@@ -2,6 +2,8 @@
 
 **State** A limit.
 
+**Known issue** Wrong answer, by a race: On a user's mount, a file that is closed just before the unmount can count as unfinished.
+
 **Seen** In 1 of 30 tries in which `umount(2)` followed `close` at once, on a busy machine. The file is whole, so the error goes the allowed way, but it lasts.
 
 **Cause** The kernel sends the release after `close` has returned, and an unmount discards it. The mount ends with the file open, so the file is [flagged](../fixed/bug-tools-fenced-half-frame-counts-as-finished.md).

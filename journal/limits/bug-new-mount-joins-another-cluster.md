@@ -2,6 +2,8 @@
 
 **State** A limit. It is fixed for every mount but the first at a mount point.
 
+**Known issue** Wrong answer, by several faults: Without TLS or `--cluster`, a first mount joins whichever cluster works at its addresses.
+
 **Kind** Wrong answers.
 
 **Breaks** B12.

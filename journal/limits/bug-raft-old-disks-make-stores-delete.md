@@ -2,6 +2,8 @@
 
 **State** A limit.
 
+**Known issue** Lost data, by several faults: If a whole crew starts on disks that are seconds old, and stores and mounts crashed too, the last saves are missing unnoticed.
+
 **Seen** On real processes. After a restart of everything with old disks in all metas, the cluster was healthy and the stores dropped 60 MiB.
 With the current disks back, 20 of a snapshot's 20 frames were unreadable.
 

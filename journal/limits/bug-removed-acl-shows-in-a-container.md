@@ -2,6 +2,8 @@
 
 **State** A limit. It is fixed for root's mounts.
 
+**Known issue** Wrong answer, by plain use: For 10 s after an ACL is removed, a user's mount under Yama shows one that repeats the mode.
+
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
 **Seen** `getxattr` gave an ACL that repeats the mode, and not ENODATA. By reading, a check in the instant in which a file gets or loses its first ACL can also take the mask for the group's rights.

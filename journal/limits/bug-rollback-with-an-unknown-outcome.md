@@ -2,6 +2,8 @@
 
 **State** A limit. The command says when it does not know, and [an id](../fixed/bug-repeated-rollback-loses-its-undo.md) makes it safe to repeat.
 
+**Known issue** Wrong answer, by one fault: A rollback or a clone whose command is interrupted may still happen.
+
 **Kind** Others.
 
 **Seen** In the simulation. A client was fenced while it waited for a clone, and got EIO, whether or not the clone had been made. So did a rollback, unless its undo snapshot was there to be found.

@@ -21,12 +21,15 @@ const (
 //
 //	# TITLE
 //	**State** Open. | Partly fixed. | A limit. | Fixed.
-//	**Known issue** KIND: A sentence or two for users. Only an open bug has this line.
+//	**Known issue** KIND, by NEEDS: A sentence or two for users.
+//
+// An open bug has the last line, and so has a limit of a serious kind. NEEDS may be left out, with its "by".
 type bug struct {
 	file  string // its name, without a directory
 	dir   string // where it belongs
 	title string
 	kind  string
+	needs string
 	issue string
 }
 
@@ -75,13 +78,16 @@ func parseBug(file, text string) (bug, error) {
 	case "A limit":
 		b.dir = limitDir
 	}
-	if (issue != nil) != (b.dir == openDir) {
-		return b, errors.New("an open bug, and no other, has a line '**Known issue** KIND: SENTENCE'")
+	if b.dir != limitDir && (issue != nil) != (b.dir == openDir) {
+		return b, errors.New("an open bug, and no fixed one, has a line '**Known issue** KIND: SENTENCE'")
 	}
 	if issue == nil {
 		return b, nil
 	}
-	b.kind, b.issue = issue[1], issue[2]
+	b.kind, b.needs, _ = strings.Cut(issue[1], ", by ")
+	if b.issue = issue[2]; !slices.Contains(needs, b.needs) {
+		return b, fmt.Errorf("it needs %q, which is none of %q", b.needs, needs)
+	}
 	if b.kind != minorKind && !slices.Contains(seriousKinds, b.kind) {
 		return b, fmt.Errorf("its kind %q is neither %q nor one of %q", b.kind, minorKind, seriousKinds)
 	}

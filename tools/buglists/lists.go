@@ -2,17 +2,19 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 )
 
-// The README lists open bugs of the serious kinds, in this order. The manual lists the others.
+// The README lists the serious kinds in this order, and folds the other away.
 var seriousKinds = []string{"Lost data", "Way in", "Wrong answer"}
 
 const minorKind = "Hang or false error"
+
+// needs says what it takes for a bug to show, the likeliest first.
+var needs = []string{"plain use", "a race", "one fault", "", "an unusual program", "several faults", "intent"}
 
 // A list in a page that people edit stands between these lines.
 const (
@@ -21,25 +23,33 @@ const (
 )
 
 func writeLists(all pages, bugs map[string]bug) error {
-	const readme, manual = "README.md", "docs/known-issues.md"
-	lists := map[string]string{}
-	for _, b := range slices.SortedFunc(maps.Values(bugs), byKindAndName) {
-		switch {
-		case b.dir != openDir:
-			lists[b.dir] += fmt.Sprintf("- [%s](%s)\n", b.title, b.file)
-		case b.kind == minorKind:
-			lists[manual] += fmt.Sprintf("- %s ([more](%s))\n", b.issue, relative(manual, b.path()))
-		default:
-			lists[readme] += fmt.Sprintf("- **%s.** %s ([more](%s))\n", b.kind, b.issue, relative(readme, b.path()))
+	const readme = "README.md"
+	byKind, byDir := map[string]string{}, map[string]string{}
+	for _, b := range slices.SortedFunc(maps.Values(bugs), openFirst) {
+		byDir[b.dir] += fmt.Sprintf("- [%s](%s)\n", b.title, b.file)
+		label := "more"
+		if b.dir == limitDir {
+			label = "a limit"
+		}
+		byKind[b.kind] += fmt.Sprintf("- %s ([%s](%s))\n", b.issue, label, b.path())
+	}
+	all[fixedDir+"/README.md"] = "# Fixed bugs\n\nA few of these turned out to be no bugs.\n\n" + listBegins + byDir[fixedDir] + listEnds
+	all[limitDir+"/README.md"] = "# Bugs that are limits\n\n" + listBegins + byDir[limitDir] + listEnds
+	var list string
+	for _, kind := range seriousKinds {
+		if byKind[kind] != "" {
+			list += fmt.Sprintf("\n**%s**\n\n%s", kind, byKind[kind])
 		}
 	}
-	all[fixedDir+"/README.md"] = "# Fixed bugs\n\nA few of these turned out to be no bugs.\n\n" + listBegins + lists[fixedDir] + listEnds
-	all[limitDir+"/README.md"] = "# Bugs that are limits\n\n" + listBegins + lists[limitDir] + listEnds
-	return errors.Join(replaceList(all, readme, lists[readme]), replaceList(all, manual, lists[manual]))
+	if byKind[minorKind] != "" {
+		list += fmt.Sprintf("\n<details><summary>Hangs and false errors</summary>\n\n%s\n</details>\n", byKind[minorKind])
+	}
+	return replaceList(all, readme, list)
 }
 
-func byKindAndName(a, b bug) int {
-	return cmp.Or(slices.Index(seriousKinds, a.kind)-slices.Index(seriousKinds, b.kind), strings.Compare(a.file, b.file))
+// openFirst also puts what needs only plain use before what needs more.
+func openFirst(a, b bug) int {
+	return cmp.Or(strings.Compare(a.dir, b.dir), slices.Index(needs, a.needs)-slices.Index(needs, b.needs), strings.Compare(a.file, b.file))
 }
 
 func replaceList(all pages, page, list string) error {

@@ -4,7 +4,7 @@
 //	go run ./tools/buglists
 //
 // It moves each file to the directory for its state, mends the links to it, and writes the known
-// issues in README.md and docs/known-issues.md and the indexes of the closed bugs.
+// issues in README.md and the indexes of the closed bugs.
 package main
 
 import (

@@ -29,21 +29,57 @@ func add(set map[string]bool, pattern *regexp.Regexp, text string) {
 	}
 }
 
-// untested lists the open bugs that no test shows. Their files say why.
+// untested lists the known issues that no test shows. Their files say why.
 var untested = []string{
+	"access-calls-a-snapshot-writable",
+	"check-read-beside-overwrite-gives-zeros",
+	"check-read-beside-truncate-gives-zeros",
+	"close-is-heard-late",
+	"crew-put-back-with-its-memory",
 	"farm-that-starts-with-its-metas-drowns-them",
+	"first-releases-torn-rollback-is-unnoticed",
+	"forced-recovery-loses-the-missing-metas-changes",
+	"forgotten-vacancy-hides-half-a-take",
+	"gateways-share-no-locks",
+	"getcwd-gives-the-old-path",
+	"hidden-hypervisor-gets-leases",
+	"kernel-pages-lag",
+	"late-write-is-overwritten-by-a-rollback",
 	"launch-reads-its-files-from-one-group",
 	"load-waits-for-an-unreachable-writer",
+	"mount-asynchronous-read-ends-early",
+	"mount-death-leaves-a-call-in-doubt",
+	"mount-unmount-leaves-closed-file-unfinished",
+	"new-mount-joins-another-cluster",
+	"old-modes-and-facts-above-a-subtree",
+	"old-timeline-gives-a-sequence-twice",
 	"open-waits-for-a-stalled-truncation-after-a-chmod",
+	"preempted-resize-shows-zeros",
+	"raft-old-disks-make-stores-delete",
+	"refused-write-loses-the-stores-it-covers",
+	"removed-acl-shows-in-a-container",
+	"render-node-gives-any-owner",
+	"revocation-and-permits-last-too-long",
+	"rollback-with-an-unknown-outcome",
+	"secret-cannot-be-changed",
+	"shot-without-a-take-is-called-complete",
 	"signal-interrupts-a-tasks-attribute-call",
+	"single-calls-stall-on-busy-cores",
+	"slow-mapper-loses-its-stores",
 	"stalled-append-holds-up-other-files",
+	"task-copies-an-old-frame",
+	"two-old-disks-beside-a-silent-meta",
+	"two-stores-lost-before-the-third-copy",
+	"unseen-death-leaves-a-finished-file",
+	"write-back-saves-part-of-a-waiting-write",
+	"writer-deletes-snapshots",
 }
 
 func TestMarksAndJournalNameTheSameBugs(t *testing.T) {
 	marked, open := map[string]bool{}, map[string]bool{}
-	mark, state := regexp.MustCompile(`known\.(?:Racy)?Bug\(t, "([^"]+)"`), regexp.MustCompile(`\*\*State\*\* (Open|Partly)`)
+	mark, state := regexp.MustCompile(`known\.(?:Racy)?Bug\(t, "([^"]+)"`), regexp.MustCompile(`(?m)^\*\*Known issue\*\*`)
 	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
-		bug, inJournal := strings.CutPrefix(name, "journal/bug-")
+		bug, inJournal := strings.CutPrefix(strings.Replace(name, "journal/limits/", "journal/", 1), "journal/bug-")
 		switch {
 		case inJournal && state.MatchString(read(t, name)):
 			bug = strings.TrimSuffix(bug, ".md")
@@ -62,7 +98,7 @@ func TestMarksAndJournalNameTheSameBugs(t *testing.T) {
 	maps.Copy(all, open)
 	for _, bug := range slices.Sorted(maps.Keys(all)) {
 		if marked[bug] != open[bug] {
-			t.Errorf("%s: a test is marked: %v; open in the journal, with a test: %v", bug, marked[bug], open[bug])
+			t.Errorf("%s: a test is marked: %v; a known issue in the journal, with a test: %v", bug, marked[bug], open[bug])
 		}
 	}
 }

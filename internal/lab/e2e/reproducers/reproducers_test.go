@@ -1,8 +1,8 @@
 //go:build knownbugs
 
-// Package reproducers shows the open bugs that take real processes and mounts.
+// Package reproducers shows the known issues that take real processes and mounts.
 // Each is a script in testdata, under the bug's name, and can also be run by
-// hand from the project's root. Once a bug is fixed, its script gives way to a
+// hand from the project's root, with realmfs on the path. Once a bug is fixed, its script gives way to a
 // test beside the code. Those that no test can replace stay in testdata/fixed, to be run by hand.
 package reproducers
 
@@ -35,6 +35,8 @@ func TestReproducers(t *testing.T) {
 	}
 	// The children inherit this, and so build nothing. t.Setenv would forbid running them at once.
 	os.Setenv("REALMFS_TEST_BINARY", labtest.Binary(t))
+	os.Setenv("PATH", filepath.Dir(labtest.Binary(t))+":"+os.Getenv("PATH"))
+	os.Setenv("PYTHONDONTWRITEBYTECODE", "1")
 	for _, script := range scripts {
 		name := filepath.Base(filepath.Dir(script))
 		t.Run(name, func(t *testing.T) {

@@ -1,12 +1,14 @@
 # On a full cluster, a snapshot held one page of a write that was waiting for room
 
-**State** A limit.
+**State** Open. It was filed as a limit, but a wait or an error may end it.
+
+**Known issue** Wrong answer, by an unusual program: A snapshot can hold one page of a stalled synchronous write that covers mapped writes.
 
 **Kind** Wrong answers.
 
 **Breaks** S5.
 
-**Seen** By reading [the fix that let write-backs pass such a write](../fixed/bug-check-full-cluster-holds-up-deleting.md), and then on a real mount. A program stored to a mapping, and then wrote 256 KiB over that place under `O_SYNC`.
+**Seen** By reading [the fix that let write-backs pass such a write](fixed/bug-check-full-cluster-holds-up-deleting.md), and then on a real mount. A program stored to a mapping, and then wrote 256 KiB over that place under `O_SYNC`.
 A snapshot during the write's wait had 4,096 of its bytes, in three runs of three. They would also have stayed if the write had ended in ENOSPC.
 
 **Cause** The kernel copies a cached write into its pages before the mount hears of it. The write-back of a page that had been stored to carried those bytes, and the mount took them for stores.
@@ -19,7 +21,7 @@ That needs no mapping, so it is worse. Nor could it help before Linux 6.6, where
 Two more were only reasoned through. Holding back the direct pieces would let the kernel report them as written under `O_SYNC`, unsaved, if the mount then died (see `pieceOf`).
 Choosing by whether the file is mapped comes too late, since a handle is made direct when it is opened.
 
-Now a write-back beside a cached writer joins that file's [run](../marker.md), and is committed only after a marker. The kernel holds the inode's lock while it copies, so the marker follows the whole write.
+Now a write-back beside a cached writer joins that file's [run](marker.md), and is committed only after a marker. The kernel holds the inode's lock while it copies, so the marker follows the whole write.
 Two ways out remain. The write-back cannot be left out of a commit, so a stall of 3 s cuts the write. And `msync` holds the same lock while it writes back, so a full stretch is cut without the marker, or each 16 MiB would wait 3 s.
 
 **Test** `TestWritesInAContainer` has a short stall. `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/lab/e2e`, which fails without the fix.

@@ -1,6 +1,8 @@
 # A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered
 
-**State** A limit.
+**State** Open. It was filed as a limit, but a wait or an error may end it.
+
+**Known issue** Lost data, by an unusual program: If a synchronous write fails, unsaved mapped writes to the same bytes can be lost. `msync` gives EIO.
 
 **Kind** Wrong answers.
 
@@ -17,7 +19,7 @@ as far as the file's end, with room as a write-back gets it, and returns that co
 A write whose caller is killed while it waits goes on in the same way. Giving it up would not free the caller, whose `close` waits in the kernel for the write-back of those pages.
 
 Three kinds of write still fail over stores. Their write-back then reports the loss, with EIO from `msync`, `fsync` and `close` (`mapped.File.Cover`).
-- One that [needs bytes which have been given up](../fixed/bug-patch-of-lost-bytes-hides-lost-stores.md).
+- One that [needs bytes which have been given up](fixed/bug-patch-of-lost-bytes-hides-lost-stores.md).
 - The rest of a long write that finds even the margins gone. If it kept waiting it would cost a fence, and if it began anew a snapshot could hold half of it.
 - One that finds the cluster full, and whose write-back does not come within 2 s, as when 128 others are waiting. The mount cannot tell that from a last page which the write itself keeps locked, and for that it would wait for ever.
   It tries such a write again as far as the file's end, which satisfies a quota. To give it the margins too would let writes that cover nothing use them up.

@@ -1,8 +1,10 @@
 # A writer whose death the mount does not see leaves a finished file
 
-**State** A limit.
+**State** Open. It was filed as a limit, but a wait or an error may end it.
 
-**Found by** The developer who mended [the other ways](../fixed/bug-fix-killed-writer-is-finished.md) (a model).
+**Known issue** Wrong answer, by one fault: Without a take, a killed writer behind a pipe leaves a file that counts as finished, and `--trust` calls it complete.
+
+**Found by** The developer who mended [the other ways](fixed/bug-fix-killed-writer-is-finished.md) (a model).
 
 **Seen** A process mapped a cache, closed it, filled half and was killed. With `--trust` the shot was safe. By reading, so it is after `crash | cat >FILE`, and for a writer outside the mount's pid namespace. A format that can be checked still shows a cut.
 
@@ -12,11 +14,11 @@
 
 **What that left** In each of these the mount gets the same requests as from a writer that ends well, and has nobody to ask.
 - Before Linux 6.15, a mapper whose parent reaps it before the RELEASE has been handled. The kernel has forgotten its status.
-- A forked worker that only maps the file, if it alone gets SIGTERM, [as idle ones do](../fixed/bug-fix2-pool-of-workers-spoils-a-finished-frame.md), or if all its pages were in memory.
+- A forked worker that only maps the file, if it alone gets SIGTERM, [as idle ones do](fixed/bug-fix2-pool-of-workers-spoils-a-finished-frame.md), or if all its pages were in memory.
 - A pipe's writer. The `cat` has ended well.
 - A writer outside the mount's pid namespace. We searched the host's procfs at each close of a cache, whenever some process was dying of a signal. That was undone: a request does not say whose it is, and an independent tester (a model) showed that a killed neighbour left a finished cache unfinished.
 
-**Cost** A descriptor for each process with such a mapping, and a read of its `maps` when it closes the file. A kill in the instant after its last `munmap` [counts too](../fixed/bug-crash-after-munmap-spoils-a-finished-frame.md).
+**Cost** A descriptor for each process with such a mapping, and a read of its `maps` when it closes the file. A kill in the instant after its last `munmap` [counts too](fixed/bug-crash-after-munmap-spoils-a-finished-frame.md).
 
 **Fix** Every doubt now leaves the file unfinished.
 - A mount serves no caller that it cannot see. Where it may not read a caller's exit code, it goes by the kernel's flag for a fatal signal.

@@ -1,12 +1,14 @@
 # A recovery does not notice a torn rollback of the first releases
 
-**State** A limit.
+**State** Open. It was filed as a limit, but a wait or an error may end it.
+
+**Known issue** Wrong answer, by several faults: A forced recovery to disks of the first two releases does not notice a rollback that it has torn.
 
 **Found by** Developers and their second readers (models).
 
 **Seen** By reading. A unit test shows the cause: a shard in the middle of such a rollback has nothing to tell a recovery. No whole recovery was run.
 
-**Cause** Those releases' traces lack the mark "whole", so [the raise drops them](../old-disks.md).
+**Cause** Those releases' traces lack the mark "whole", so [the raise drops them](old-disks.md).
 
 **Why it is a limit** A recovery must know which rollbacks fell into the lost time, and whether each shard has all of its part. That is not on the disks:
 
@@ -18,7 +20,7 @@
 Only a rollback that some shard is still in the middle of could be noticed. That would miss a shard which went back to before a finished one, so the operator would have to check all the same.
 
 **Why it is not refused** The disks of a forced recovery are the last copy. To refuse those of the first releases would lose all their files, to avoid a mixed tree that repeating the rollback mends.
-[The manual](../../docs/recovery.md) says to do that. No disk that has been raised is affected.
+[The manual](../docs/recovery.md) says to do that. No disk that has been raised is affected.
 
 **Test** `TestAShardOfLevelOneCanTellARecoveryOfItsRollback` in `internal/meta/shard` shows where the limit ends.
 

@@ -1,6 +1,8 @@
 # A write that comes too late for a rollback is in neither the live tree nor the undo snapshot
 
-**State** A limit.
+**State** Open. It was filed as a limit, but a wait or an error may end it.
+
+**Known issue** Lost data, by one fault: A rollback overwrites unconfirmed writes that a mount cannot commit within 0.5 s. The writer gets ESTALE.
 
 **Kind** Others.
 
@@ -18,7 +20,7 @@
 To confirm every `write` before it returns would leave nothing to come too late. That gives up the caching of writes which the brief asks for (B10), and stores through a mapping cannot be made to wait at all.
 
 No confirmed write is affected (B14): such a write is never confirmed, and its program is told. Until it closes the file, that program can still read all that it wrote, and save it elsewhere.
-See [a rollback and its writers](../rollback-and-writers.md).
+See [a rollback and its writers](rollback-and-writers.md).
 
 **Test** `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` in `internal/lab/sim` demands the error. Those in `rivals_test.go` show that no such write is confirmed.
 

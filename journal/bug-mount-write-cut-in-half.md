@@ -1,6 +1,8 @@
 # Snapshots hold part of a single write()
 
-**State** A limit.
+**State** Open. It was filed as a limit, but a wait or an error may end it.
+
+**Known issue** Wrong answer, by an unusual program: A snapshot can hold part of one `write` that stalls or is asynchronous. The file counts as unfinished.
 
 **Kind** Broken promise.
 
@@ -13,8 +15,8 @@
 
 **Cause** FUSE does not mark the last piece, so internal/mount/data.go:68-78 guesses. In (1), writes that end on a full piece are counted as one (client/internal/writelog/split.go:69), and cut at 32 MiB (:75). (Line numbers are those of 34e1abb.)
 
-**Fix** All cases but (4) are fixed. The first fix read `/proc/PID/io` with every piece, and so worked only for callers that the mount could trace. [A marker](../marker.md) has replaced it.
-A cut looks at each split write, takes those that have returned, and [leaves out](../fixed/bug-mount-slow-writer-gets-mount-fenced.md) those that have not.
+**Fix** All cases but (4) are fixed. The first fix read `/proc/PID/io` with every piece, and so worked only for callers that the mount could trace. [A marker](marker.md) has replaced it.
+A cut looks at each split write, takes those that have returned, and [leaves out](fixed/bug-mount-slow-writer-gets-mount-fenced.md) those that have not.
 The limit of 32 MiB is now the kernel's own, 2 GiB, for the library too.
 
 The attempt to fix (4) failed, and was taken out. It left a piece unconfirmed whenever the caller's buffers showed that another would follow. That made the write whole. But if the mount is fenced or dies in the middle of the call,
@@ -41,7 +43,7 @@ For a write that A had confirmed, the window is only while the snapshot is being
 **What is left** If a write's source stalls for seconds while others wait, if the write is asynchronous, or under `pwritev2`'s `RWF_SYNC`, a snapshot can hold part of one large `write` or `writev`. The snapshot marks that file as unfinished; trust only closed files.
 
 **Attack** This is about the first fix. A second reader took out the fix of (4), as above. "each piece under RWF_DSYNC is confirmed" in `TestMounts` fails with it.
-They also found that [a splice was taken for part of the next write](../fixed/bug-mount-splice-taken-for-a-write.md), and that [a long write could get its mount fenced](../fixed/bug-mount-long-write-gets-mount-fenced.md).
+They also found that [a splice was taken for part of the next write](fixed/bug-mount-splice-taken-for-a-write.md), and that [a long write could get its mount fenced](fixed/bug-mount-long-write-gets-mount-fenced.md).
 `TestSnapshotsHoldJustTheWritesThatHaveReturned` compares overwrites, appends, truncations and closes of two files with a model, with jobs in flight. It found nothing in 200 seeds.
 On a real mount, a `done` marker came after writes by `io_uring`, `io_submit` and `splice`, and after one just before `execve`. Quotas, a thread's end and reused thread numbers were only read. Several writes of gigabytes at once were not tried.
 

@@ -1,0 +1,1 @@
+../limits-k62-burst-collapses-the-metas/load.go
