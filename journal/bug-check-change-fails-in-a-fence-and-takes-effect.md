@@ -7,7 +7,7 @@
 What follows is its finder's report. Its lines of code are those of the commit at which it was found.
 
 - **Harm:** wrong answer. A script that is told that its `mkdir` failed leaves a lock directory behind. One whose `rename` failed has published all the same.
-- **Promise:** B12 (a fault never costs a right answer), and B7 (a fenced client's writes are rejected). The documents allow such doubt only if the mount dies or the caller is killed (K40). Here both live on.
+- **Promise:** B12 (a fault never costs a right answer), and B7 (a fenced client's writes are rejected). The documents allow such doubt only if the mount dies or the caller is killed (a known limit). Here both live on.
 - **Needs:** one ordinary fault: `realmfs clients fence` while a change is under way. By reading, so does a link that fails between a commit and its answer, for 30 s.
 - **Showed:** in 3 of 3 runs at ebf2288e, within seven fences, and in 0 of 1 with `CONTROL=1`, which fences between calls. The load `order` of `breadth` met it once, with a directory's rename.
 

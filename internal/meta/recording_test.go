@@ -43,7 +43,7 @@ type change struct {
 	deleted    bool
 }
 
-var releases = map[string]level.Level{"d6cd3c2": level.Disk5, "34e1abb": level.Disk6, "5a6ff27": level.One, "ced2b657": level.One, "bd3f0ca6": level.One}
+var releases = map[string]level.Level{"d6cd3c2": level.Disk5, "34e1abb": level.Disk6, "5a6ff27": level.One, "ced2b657": level.One, "bd3f0ca6": level.One, "ebf2288e": level.One}
 
 func parseRuns(release string, data []byte) (runs []*run) {
 	byID := map[uint64]*run{}

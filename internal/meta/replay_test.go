@@ -44,6 +44,7 @@ func TestRecordedLogsGiveTheirRecordedStates(t *testing.T) {
 		"5a6ff27":  "ecbd382463542492a776343b4abf41c47d4ece8e06ff3a573617e2a769b6cad9",
 		"ced2b657": "f1a4c3aab8016a8b437d4209f8436bae8720df814583f50f097a09e6d5a75b09",
 		"bd3f0ca6": "5e88e6a1c6502cd73ce918a7b757ee56c525691601a3907f62177aef291b6c9f",
+		"ebf2288e": "3ec6ed648050b70a6011e2dfdd3de48e6fbabdeb897b7bb3d13585f9d54d8ac4",
 	} {
 		empty, all := emptyDB(t), sha256.New()
 		for _, r := range recordedBy(t, release) {
@@ -64,6 +65,7 @@ func TestTheRecordedLogsHaveEveryKindOfCommand(t *testing.T) {
 	wantKinds(t, "5a6ff27", map[proto.Message]int{&pb.TimelineCommand{}: 20, &pb.ShardCommand{}: 18, &pb.Event{}: 11, &pb.RecoveryStep{}: 11})
 	wantKinds(t, "ced2b657", map[proto.Message]int{&pb.TimelineCommand{}: 24, &pb.ShardCommand{}: 21, &pb.Event{}: 13, &pb.RecoveryStep{}: 11})
 	wantKinds(t, "bd3f0ca6", map[proto.Message]int{&pb.TimelineCommand{}: 27, &pb.ShardCommand{}: 22, &pb.Event{}: 13, &pb.RecoveryStep{}: 11})
+	wantKinds(t, "ebf2288e", map[proto.Message]int{&pb.TimelineCommand{}: 27, &pb.ShardCommand{}: 22, &pb.Event{}: 13, &pb.RecoveryStep{}: 11})
 }
 
 func wantKinds(t *testing.T, release string, counts map[proto.Message]int) {
