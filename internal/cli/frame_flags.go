@@ -31,7 +31,10 @@ type reviewFlags struct {
 
 // addTo puts a prefix before the help of each flag.
 func (f *reviewFlags) addTo(flags *pflag.FlagSet, prefix string) {
-	flags.Func("range", prefix+"the `FRAMES` that each sequence must have, in place of any declared range", func(text string) (err error) {
+	flags.Func("range", prefix+"the `FRAMES` that each sequence must have, in place of any declared range; may be repeated", func(text string) (err error) {
+		if f.wanted != nil && strings.TrimSpace(text) != "" {
+			text = f.wanted.String() + "," + text
+		}
 		f.wanted, err = frames.ParseSet(text)
 		return err
 	})
@@ -44,6 +47,17 @@ func (f *reviewFlags) addTo(flags *pflag.FlagSet, prefix string) {
 	flags.BoolVar(&f.mixed, "mixed", false, prefix+"accept frames that have been written again, which may be of several takes")
 	flags.Func("ignore", prefix+"leave out what matches this `PATTERN`; may be repeated", addPatternsTo(&f.ignore))
 	flags.Func("trust", prefix+"take closed files that match this `PATTERN` for whole, if their format cannot be checked; may be repeated", addPatternsTo(&f.trust))
+}
+
+// addFramesFlag joins the ranges if --frames is repeated.
+func addFramesFlag(flags *pflag.FlagSet, ranges *string, usage string) {
+	flags.Func("frames", usage, func(text string) error {
+		if *ranges != "" && strings.TrimSpace(text) != "" { // An empty one stays so, and is refused.
+			text = *ranges + "," + text
+		}
+		*ranges = text
+		return nil
+	})
 }
 
 func addPatternsTo(all *frames.Patterns) func(string) error {

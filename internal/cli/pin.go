@@ -89,7 +89,7 @@ stay, such as a licence server, limit that wait with --leave-after.`,
 	}
 	cmd.Flags().StringArrayVar(&live, "live", nil, "a `DIR` that stays live, as for the command's output")
 	cmd.Flags().StringVar(&ofTake, "take", "", "run a task of the take `SHOT@NAME`")
-	cmd.Flags().StringVar(&task.Frames, "frames", "", "with --take: the `RANGE` that the task delivers; without it, 'realmfs take accept' must follow")
+	addFramesFlag(cmd.Flags(), &task.Frames, "with --take: the `RANGE` that the task delivers; without it, 'realmfs take accept' must follow")
 	cmd.Flags().StringVar(&task.Step, "step", "", "with --take: the `STEP` that the task is of")
 	// This catches a renderer that goes on without a texture. It is off by default, since it also fails tasks that merely look at
 	// a path outside their directories. Turn it on in render wrappers, as a take does. See journal/takes.md.

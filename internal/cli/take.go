@@ -95,7 +95,7 @@ rest. It has the same outputs and the same state of the inputs, unless it names 
 }
 
 func requireFrames(cmd *cobra.Command, frames *string) {
-	cmd.Flags().StringVar(frames, "frames", "", "a `RANGE` such as 1001-1096, 1001-1099x2 or 1,5,10-20")
+	addFramesFlag(cmd.Flags(), frames, "a `RANGE` such as 1001-1096, 1001-1099x2 or 1,5,10-20")
 	_ = cmd.MarkFlagRequired("frames") // It exists.
 }
 

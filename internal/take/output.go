@@ -23,15 +23,19 @@ type Output struct {
 var (
 	// stepName takes milliseconds to compile, which every command would pay.
 	stepName = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]{0,63}$`) })
-	// otherPadding matches how other programs write a frame's number: %04d and $F4.
-	otherPadding = regexp.MustCompile(`%0([1-9])d|\$F([1-9])`)
+	// otherPadding matches how other programs write a frame's number: %04d, %d, $F4, ${F4} and $F.
+	otherPadding = regexp.MustCompile(`%(0[1-9])?d|\$F[1-9]|\$F\b|\$\{F[1-9]?\}`)
+	// unexpanded matches what another program or system would have replaced in a path: a variable, a view, a token,
+	// a home, brackets around the number, Windows' separator, or the range that Nuke puts after a sequence.
+	unexpanded = regexp.MustCompile(`\$\{?\w+\}?|%[Vv]|<\w+>|^~[^/]*/|\[#+\]|\\| -?\d+--?\d+$`)
 )
 
 // ParseOutput reads [STEP=]PATTERN. The pattern may also be an absolute path in the shot, which has the given ones.
 func ParseOutput(text string, shotPaths ...string) (Output, error) {
+	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
 	o := Output{Pattern: text}
 	if step, pattern, found := strings.Cut(text, "="); found && !strings.ContainsAny(step, "/#") {
-		o = Output{step, pattern}
+		o = Output{strings.TrimSpace(step), strings.TrimSpace(pattern)}
 	}
 	if strings.HasSuffix(o.Pattern, "/") {
 		return o, fmt.Errorf("the output %q must name files, such as 'render/beauty.####.exr'", text)
@@ -41,9 +45,12 @@ func ParseOutput(text string, shotPaths ...string) (Output, error) {
 		o.Pattern = strings.TrimPrefix(o.Pattern, shot+"/")
 	}
 	o.Pattern = otherPadding.ReplaceAllStringFunc(o.Pattern, func(padding string) string {
-		width, _ := strconv.Atoi(strings.Trim(padding, "%d$F")) // It has matched.
-		return strings.Repeat("#", width)
+		width, _ := strconv.Atoi(strings.Trim(padding, "%d${F}")) // It is 0 if there is none.
+		return strings.Repeat("#", max(width, 1))
 	})
+	if found := unexpanded.FindString(o.Pattern); found != "" {
+		return o, fmt.Errorf("the output %q has %q, which realmfs does not expand: give the files' path from the shot, such as 'render/beauty.####.exr'", text, found)
+	}
 	return o, o.check()
 }
 

@@ -22,7 +22,7 @@ No setting of Samba 4.17 does all that is needed. We measured what a file gets f
 | `inherit acls` | 744 | **744** | **It may only read** |
 | Both | **766** | 764 | **It may only read** |
 
-So the gateway's mount does it. With `no-world-write` it takes that bit out of each mode and ACL that it is given. A umask is not enough, since Samba then copies the folder's ACL and mode onto what it has made.
+So the gateway's mount does it. With the option `gateway` it takes that bit out of each mode and ACL that it is given. A umask is not enough, since Samba then copies the folder's ACL and mode onto what it has made.
 The option is off elsewhere, since `chmod` must do as it is told.
 
 **What is left** A gateway whose mount lacks the option is as before. We found no cheap way for Samba to ask a mount for its options, so the share does not refuse such a mount.

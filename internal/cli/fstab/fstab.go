@@ -31,7 +31,7 @@ const (
 
 // What becomes of the options in fstab.
 var (
-	FlagOptions   = []string{"cluster", "snapshot", "credential", "cache", "cache-dir", "cache-dir-size", "site-cache", "dirty", "read-leases", "no-read-leases", "no-acls", "no-world-write", "connect-timeout", "http", "log-level", "log-format"}
+	FlagOptions   = []string{"cluster", "snapshot", "credential", "cache", "cache-dir", "cache-dir-size", "site-cache", "dirty", "read-leases", "no-read-leases", "no-acls", "gateway", "connect-timeout", "http", "log-level", "log-format"}
 	KernelOptions = []string{"ro", "suid", "nosuid", "dev", "nodev", "exec", "noexec"}
 	// These speak to mount(8) or systemd, or ask for what is so anyway.
 	idleOptions = []string{

@@ -20,6 +20,7 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/history"
 	"github.com/realmfs/realmfs/internal/lab/longlink"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -120,6 +121,9 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 		}
 		if r.early.Load() {
 			cmd.Args = append(cmd.Args, "--keep-trying", "--connect-timeout", "1s")
+		}
+		if node.Index == untracedMount {
+			caller.Untrace(cmd)
 		}
 	}
 }
@@ -382,10 +386,10 @@ func (r *rig) leader(ctx context.Context, group int) (local.Node, bool) {
 		return local.Node{}, false
 	}
 	defer network.Close()
-	caller := wire.NewNode(network)
+	asker := wire.NewNode(network)
 	found := make(chan local.Node, len(r.MetaAddresses()))
 	r.each(r.Nodes(local.Meta), func(node local.Node) error {
-		if _, err := wire.Leader.Call(ctx, caller, r.Address(node), &pb.Header{Shard: uint32(group)}); err == nil {
+		if _, err := wire.Leader.Call(ctx, asker, r.Address(node), &pb.Header{Shard: uint32(group)}); err == nil {
 			found <- node
 			cancel()
 		}

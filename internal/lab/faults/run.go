@@ -102,6 +102,8 @@ const (
 
 const (
 	mounts = 3 // Without the render node's.
+	// untracedMount may not look at its callers' system calls, like a user's mount under Yama.
+	untracedMount = 1
 	// healLimit is how long a cluster gets to be healthy once faults have ended.
 	healLimit = 2 * time.Minute
 	// freeLimit is how long it gets to free everything that has been deleted.
@@ -113,7 +115,7 @@ func Check() error {
 	if os.Geteuid() != 0 {
 		return errors.New("this needs root, for network namespaces and loop devices")
 	}
-	for tool, from := range map[string]string{"nft": "nftables", "ip": "iproute2", "mkfs.ext4": "e2fsprogs"} {
+	for tool, from := range map[string]string{"nft": "nftables", "ip": "iproute2", "mkfs.ext4": "e2fsprogs", "setpriv": "util-linux"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			return fmt.Errorf("this needs %s: install the package %s", tool, from)
 		}

@@ -54,7 +54,8 @@ var mayImport = map[string][]string{
 	"internal/snapshot/mirror":  {"client", "internal/mount/control", "internal/snapshot/copier", "internal/snapshot/send"},
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/process/workers", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
-	"internal/mount":            {"client", "internal/mount/control", "internal/process/durable", "internal/process/overdue", "internal/process/private", "internal/snapshot/frames"},
+	"internal/mount/caller":     nil,
+	"internal/mount":            {"client", "internal/mount/caller", "internal/mount/control", "internal/process/durable", "internal/process/overdue", "internal/process/private", "internal/snapshot/frames"},
 	"internal/pin":              {"client", "internal/mount/control", "internal/process/workdir"},
 	"internal/take":             {"client", "internal/mount/control", "internal/pin", "internal/process/workdir", "internal/snapshot/frames"},
 	"internal/console":          {"client", "internal/admin", "internal/mount/control", "internal/process/cache", "internal/process/users", "internal/snapshot/frames", "internal/take"},
@@ -73,7 +74,7 @@ var mayImport = map[string][]string{
 
 	"internal/lab": {
 		"client", "internal/admin", "internal/mount/control", "internal/snapshot/frames", "internal/lab/history", "internal/local",
-		"internal/lab/margin", "internal/meta", "internal/meta/replica", "internal/store", "internal/wire/transport",
+		"internal/lab/margin", "internal/mount/caller", "internal/meta", "internal/meta/replica", "internal/store", "internal/wire/transport",
 	},
 	// The judge shares no code with what it judges.
 	"internal/lab/history": nil,
@@ -88,7 +89,7 @@ var mayImport = map[string][]string{
 	"cmd":   {"internal/cli"},
 	"tools": {"internal/lab/margin"},
 
-	"internal/lab/e2e": nil, // Programs that tests build.
+	"internal/lab/e2e": {"client"}, // Programs that tests build.
 }
 
 // foundations may import only those before them. Everything else may import all.

@@ -3,6 +3,7 @@ package caller
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,12 @@ import (
 // UntracedVariable names an environment variable for tests alone. It lets root's mount start without CAP_SYS_PTRACE,
 // so that tests which need root can see what a user's mount does under Yama.
 const UntracedVariable = "REALMFS_TEST_UNTRACED"
+
+// Untrace has a command that starts root's mount do so without that capability. It needs setpriv.
+func Untrace(cmd *exec.Cmd) {
+	outer := exec.Command("setpriv", append([]string{"--bounding-set=-sys_ptrace", cmd.Path}, cmd.Args[1:]...)...)
+	cmd.Path, cmd.Args, cmd.Err, cmd.Env = outer.Path, outer.Args, outer.Err, append(cmd.Environ(), UntracedVariable+"=1")
+}
 
 // Check fails unless a mount in this process could look at its callers. One that serves only its own user needs no capability.
 func Check(servesOthers bool) error {

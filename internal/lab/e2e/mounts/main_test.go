@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/margin"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/handover"
 )
@@ -176,8 +177,14 @@ func scripts(t *testing.T, cluster *local.Cluster) (all []scenario) {
 
 func shell(t *testing.T, d dirs, metas, script string) {
 	t.Helper()
+	shellWithin(t, 3*time.Minute, d, metas, script)
+}
+
+func shellWithin(t *testing.T, limit time.Duration, d dirs, metas, script string) {
+	t.Helper()
 	labtest.NeedTool(t, "setpriv")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	scratch := labtest.Dir(t)
 	examples, err := filepath.Abs("../../../../docs/examples")
@@ -197,6 +204,7 @@ func shell(t *testing.T, d dirs, metas, script string) {
 	if err := cmd.Run(); err != nil {
 		t.Fatalf("%v\n%s", err, read(t, output.Name()))
 	}
+	margin.Note(t, "the script of "+t.Name(), time.Since(began), limit)
 }
 
 func check(t *testing.T, err error) {

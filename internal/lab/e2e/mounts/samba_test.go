@@ -21,7 +21,7 @@ func TestSamba(t *testing.T) {
 	}
 	asGateway := func(node local.Node, cmd *exec.Cmd) {
 		if node.Kind == local.Mount && node.Index == 0 {
-			cmd.Args = append(cmd.Args, "--no-world-write")
+			cmd.Args = append(cmd.Args, "--gateway")
 		}
 	}
 	cluster, signals := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: asGateway}), labtest.Dir(t)

@@ -20,14 +20,8 @@ import (
 // untrace takes that right from a node, if it is a mount and root runs it.
 func untrace(node local.Node, cmd *exec.Cmd) {
 	if node.Kind == local.Mount && os.Geteuid() == 0 {
-		withoutPtrace(cmd)
-		cmd.Env = append(cmd.Environ(), caller.UntracedVariable+"=1")
+		caller.Untrace(cmd)
 	}
-}
-
-func withoutPtrace(cmd *exec.Cmd) {
-	outer := exec.Command("setpriv", append([]string{"--bounding-set=-sys_ptrace", cmd.Path}, cmd.Args[1:]...)...)
-	cmd.Path, cmd.Args, cmd.Err = outer.Path, outer.Args, outer.Err
 }
 
 func startUntraced(t *testing.T) *local.Cluster {

@@ -94,8 +94,7 @@ func TestATakeIsNotSafeWithoutAnUnreadableTextureOnAnUntracedMount(t *testing.T)
 	t.Parallel()
 	untrace := func(node local.Node, cmd *exec.Cmd) {
 		if node.Kind == local.Mount {
-			outer := exec.Command("setpriv", append([]string{"--bounding-set=-sys_ptrace", cmd.Path}, cmd.Args[1:]...)...)
-			cmd.Path, cmd.Args, cmd.Env = outer.Path, outer.Args, append(cmd.Environ(), caller.UntracedVariable+"=1")
+			caller.Untrace(cmd)
 		}
 	}
 	cluster := start(t, local.Options{Metas: 1, Stores: 3, Prepare: untrace})
@@ -112,6 +111,7 @@ func play(t *testing.T, cluster *local.Cluster, path string, environment ...stri
 	labtest.NeedTool(t, "jq")
 	labtest.NeedTool(t, "setfacl")
 	labtest.NeedTool(t, "node")
+	labtest.NeedTool(t, "oiiotool")
 	labtest.NeedTool(t, "python3")
 	name, scratch := filepath.Base(path), labtest.Dir(t)
 	check(t, os.Mkdir(filepath.Join(cluster.MountPath(0), name), 0o755))

@@ -32,6 +32,15 @@ var edits = []edit{
 	{"internal/sync/mutex.go", "func (m *Mutex) Lock() {", "@runtime_beforeLock();"},
 	{"internal/sync/runtime.go", "func runtime_nanotime() int64", "@\n//go:linkname runtime_beforeLock\nfunc runtime_beforeLock()"},
 
+	// Whoever waits for a file's lock gives up its turn, since the holder may need one.
+	{"syscall/syscall_linux.go", "func Syscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {", `@
+		for trap == SYS_FLOCK && a2&LOCK_NB == 0 {
+			if r1, r2, err = RawSyscall(trap, a1, a2|LOCK_NB, a3); err != EWOULDBLOCK {
+				return
+			}
+			runtime.Gosched()
+		}`},
+
 	// Select, timers that are due together, maps and math/rand.
 	{"runtime/select.go", "cheaprandn(", "seededBelow("},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(seededNext(&seeded.schedule))"},

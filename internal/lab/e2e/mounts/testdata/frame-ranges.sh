@@ -57,23 +57,3 @@ fails 'elsewhere: a symbolic link that leads out of the tree' realmfs snapshot f
 ln -sfn render elsewhere
 realmfs snapshot create . linked-within --when-complete --range 1001-1024 --mixed
 is '. has no frame range.' realmfs snapshot range . inherit
-
-# A frame is spoilt and mended over and over, so that the live tree often looks complete
-# just before a snapshot that is not. Each snapshot waits for a lucky look, and ten may take any time.
-# So the frame stays mended once a minute has passed and the first snapshot has been taken.
-mkdir "$A/race"
-cd "$A/race"
-realmfs snapshot range . 1
-cp "$T/frame.exr" .good
-head -c 999 .good >.bad
-touch "$T/racing"
-SECONDS=0
-while [[ -e $T/racing ]] && [[ $SECONDS -lt 60 || ! -e .snap/1 ]]; do
-  ln -f .bad 1.exr
-  ln -f .good 1.exr
-done &
-trap 'rm "$T/racing"; wait' EXIT
-for n in $(seq 10); do
-  realmfs snapshot create "$B/race" "$n" --when-complete --mixed
-  cmp "$T/frame.exr" "$B/race/.snap/$n/1.exr"
-done

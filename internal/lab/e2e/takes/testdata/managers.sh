@@ -51,3 +51,10 @@ cmp "$T/noisy.png" "$shot/.snap/t3b/render/beauty.0002.png"
 exits 125 look.png flamenco job-4 t4 1-6 ''
 realmfs take cancel "$shot" t4
 exits 2 'it has been cancelled' flamenco job-4 t4 1-6 ''
+
+# A range may count down.
+begin down
+down() { REALMFS_TAKE=$there@down CUE_RANGE=$1 CUE_IFRAME=$2 CUE_CHUNK=$3 "$deploy/opencue/realmfs-cue-task" "${save[@]}" "${@:4}"; }
+down 6-2x-2,5-1x2 4 3 4 2 5
+down 4-1 3 1 3
+requeue down 1,6 'not safe'
