@@ -224,6 +224,7 @@ Code that such a build had and the tree lacks, such as a trial, a probe or its s
 - [Checking holds, schedules, frames and links under faults](checking-supervisors-tools.md)
 - [Checking what an operator relies on](checking-an-operator.md)
 - [How long the tests take](test-time.md)
+- [Making chance failures repeat](chance-failures.md)
 - [How near the fault tests come to their limits](margins-of-the-fault-tests.md)
 - [Timing a save fairly, and checking the answer](benchmark.md)
 

@@ -1773,3 +1773,13 @@ The successor is as strict but for one case: it allows ESTALE within 2 s of an `
 `TestHalfATakeShowsAcrossAnUpgrade` wrote its frames while the cluster served at level 3, which this release raises before it serves. It now opens a cluster in which bd3f0ca6 itself
 played those saves and that touch, and demands the same verdicts before and after `upgrade finish`, and of the copy. Its last part asked for counts as a mount of level 3 did.
 That went with the code that made them up, since no such mount is admitted.
+
+## Looseness that is undone
+
+| Test | Now |
+|---|---|
+| The fault rig | Its second mount is untraced, as a user's is under Yama. No rule of the judge has changed. |
+| The race in frame-ranges.sh | All ten snapshots meet it again. Their waits have no bound, so it is a test of its own, `TestTenCheckedSnapshotsBesideAFrameThatIsSpoiltAndMended`, with 14 minutes in place of a script's three. |
+| `TestAJobLeavesNoProcessMountOrFile` | A failed job's files are now kept, so the test discards them first, as the runner does after an interrupt. |
+| `TestBugsGoWhereTheirStatesSay` | It expects the README's new form, with limits and hangs. |
+| `TestMarksAndJournalNameTheSameBugs` | A limit that is a known issue needs a marked test too, or a line among the untested. |

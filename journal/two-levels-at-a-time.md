@@ -43,3 +43,10 @@ Mounts of bd3f0ca6 with `--kernel-cache`, with `--host-proc`, and in a pid names
 
 Its own tests gave 18,369 runs. Of those, 18,319 replay key by key, with 1,269,563 commands. Another 48 differ at the same commands under bd3f0ca6's own code, so their tests have set something by hand. The last two are of its test that sends a made-up level 4, which is now real.
 The chosen runs take 864 KB. None has the command `renewed`, which needs TLS and a renewal.
+
+## Level 5
+
+The same steps were taken again: the checks of level 4 outside `Apply` are gone, with the counts that shards made up for mounts of level 3. Stopped data below level 4 is raised to 4.
+The hand-over still knows the state of a level 3 mount, which can no longer reach this release.
+
+ebf2288e's own tests gave 19,817 runs, of which 19,767 replay key by key, with 1,361,972 commands. The other 50 differed although `Apply` was still that release's, so their tests have set something by hand.

@@ -112,11 +112,14 @@ A few of these turned out to be no bugs.
 - [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md)
 - [Two mixed takes are safe if the range has grown between them](bug-field-longer-range-hides-a-mixed-take.md)
 - [A shot that has lost a pass is safe if its first frame has another name](bug-field-one-kept-frame-hides-an-emptied-pass.md)
+- [The wrapper for OpenCue failed every frame of a backward range](bug-field-opencue-backward-range-is-refused.md)
+- [An output with `$HIP` or backslashes was declared as it stood](bug-field-output-with-a-variable-is-taken-literally.md)
 - [An unfinished pass is safe if a word such as `slate` is in its name](bug-field-pass-named-slate-is-not-checked.md)
 - [`realmfs pin` refused a script that does not begin with `#!`](bug-field-pin-refuses-a-script-without-interpreter-line.md)
 - [`access` said that a pinned directory could be written](bug-field-pinned-directory-claims-to-be-writable.md)
 - [`snapshot purge` removed a shot although a snapshot was held before the answer](bug-field-purge-removes-a-shot-held-meanwhile.md)
 - [Two mixed takes are safe if the pass was renamed in between](bug-field-renamed-pass-hides-a-mixed-take.md)
+- [A second `--range` replaced the first in silence](bug-field-repeated-range-drops-the-first.md)
 - [A rollback to a mixed snapshot makes its frames safe](bug-field-rollback-makes-a-mixed-snapshot-safe.md)
 - [An unfinished pass called `texture` is safe if the check starts at `render`](bug-field-texture-pass-unchecked-from-render.md)
 - [After the rollback of any file, a pass that is then removed is not missed](bug-field-unrelated-rollback-hides-an-emptied-pass.md)
@@ -629,6 +632,7 @@ A few of these turned out to be no bugs.
 - [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md)
 - [A stripe was lost if more pieces than it has parity had one bad block each](bug-stripe-lost-to-scattered-bad-blocks.md)
 - [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md)
+- [The tour in docs/supervisors.md failed at 23:00](bug-studio-supervisors-tour-fails-at-2300.md)
 - [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md)
 - [Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes](bug-suites-garbage-blocks-accepted-writes.md)
 - [Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for](bug-suites-garbage-gives-enospc.md)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -278,6 +279,24 @@ func TestARollbackWaitsUnfrozenForAShardOfItsUndoSnapshot(t *testing.T) {
 		<-answers
 		if must(err); undo.Dir != good.Dir {
 			t.Error("the undo snapshot is not beside the one that was restored")
+		}
+	})
+}
+
+// The task has not heard of the snapshot, and neither has its crew. Only the taker's wait for that crew shows it to them.
+func TestASnapshotThatHasReturnedIsThereForEverybody(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("supervisor"), "/shot")
+		must(err)
+		task, dir := c.Connect("task").FS(), shot.dirOnCrew(1)
+		must(task.WriteFile(ctx, dir+"/before", nil))
+		c.deafenSecondCrew()
+		_, err = shot.render.CreateSnapshot(ctx, client.Root, "hourly", client.SnapshotOptions{})
+		must(err)
+		_, err = task.Stat(ctx, "/.snap/hourly"+dir+"/before")
+		must(errors.Join(err, task.WriteFile(ctx, dir+"/after", nil)))
+		if _, err := task.Stat(ctx, "/.snap/hourly"+dir+"/after"); !errors.Is(err, syscall.ENOENT) {
+			must(errors.Join(errors.New("a file that was made after the snapshot had returned is in it"), err))
 		}
 	})
 }
