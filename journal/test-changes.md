@@ -1778,7 +1778,7 @@ That went with the code that made them up, since no such mount is admitted.
 
 | Test | Now |
 |---|---|
-| The fault rig | Its second mount is untraced, as a user's is under Yama. No rule of the judge has changed. |
+| The fault rig | Its second mount is untraced in `TestPromisesHoldUnderFaults` and `TestPromisesHoldWithoutReadLeases`. No rule of the judge has changed. In the rounds with fences that [showed a bug](bug-untraced-mount-stays-stuck.md), so there it is a marked test, and the other tests are as they were. |
 | The race in frame-ranges.sh | All ten snapshots meet it again. Their waits have no bound, so it is a test of its own, `TestTenCheckedSnapshotsBesideAFrameThatIsSpoiltAndMended`, with 14 minutes in place of a script's three. |
 | `TestAJobLeavesNoProcessMountOrFile` | A failed job's files are now kept, so the test discards them first, as the runner does after an interrupt. |
 | `TestBugsGoWhereTheirStatesSay` | It expects the README's new form, with limits and hangs. |

@@ -83,6 +83,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "of the load and the faults")
 	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults; 0 plays each of --rounds once, in order")
 	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
+	cmd.Flags().BoolVar(&config.Untraced, "untraced", false, "keep one mount from looking at its callers' system calls, as Yama does with a user's")
 	cmd.Flags().BoolVar(&config.NoReadLeases, "no-read-leases", false, "have the mounts take no read leases")
 	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
 	cmd.Flags().BoolVar(&config.Operator, "operator", false, "also use quotas, drain and restart servers, and with --tls limit and revoke credentials")

@@ -10,7 +10,7 @@ import (
 
 // That is how a mount works, unless its operator says otherwise.
 func TestPromisesHoldWithoutReadLeases(t *testing.T) {
-	report := torture(t, "--no-read-leases", "--duration", "40s")
+	report := torture(t, "--no-read-leases", "--untraced", "--duration", "40s")
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedLookups] == 0 {
 		t.Error("too little happened for this to prove anything")
 	}

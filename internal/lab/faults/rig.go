@@ -122,7 +122,7 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 		if r.early.Load() {
 			cmd.Args = append(cmd.Args, "--keep-trying", "--connect-timeout", "1s")
 		}
-		if node.Index == untracedMount {
+		if r.config.Untraced && node.Index == untracedMount {
 			caller.Untrace(cmd)
 		}
 	}

@@ -47,6 +47,9 @@ type Config struct {
 	TLS      bool
 	// NoReadLeases has the mounts work as they do by default.
 	NoReadLeases bool
+	// Untraced takes from one mount the right to look at its callers' system calls, as Yama does from a user's. It is off by
+	// default, since a fence leaves such a mount stuck (journal/bug-untraced-mount-stays-stuck.md). Turn it on for rounds without fences.
+	Untraced bool
 	// Operator adds quotas and an operator's rounds, and with TLS lesser and revoked credentials.
 	Operator bool
 	// Harsh adds locks, partial faults, fences and drains of metas, and with Operator and TLS a render node.
@@ -85,7 +88,7 @@ func (c Config) Flags() []string {
 		flags = append(flags, "--old-release", c.OldRelease)
 	}
 	switches := map[string]bool{
-		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
+		"--no-read-leases": c.NoReadLeases, "--untraced": c.Untraced, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
 		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--light": c.Light, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
 		"--site": c.Site, "--erasure": c.Erasure, "--features": c.Features,
 	}
@@ -102,7 +105,7 @@ const (
 
 const (
 	mounts = 3 // Without the render node's.
-	// untracedMount may not look at its callers' system calls, like a user's mount under Yama.
+	// untracedMount is the one that Config.Untraced means.
 	untracedMount = 1
 	// healLimit is how long a cluster gets to be healthy once faults have ended.
 	healLimit = 2 * time.Minute

@@ -55,7 +55,7 @@ func wantChecked(t *testing.T, report history.Report, all ...string) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	report := torture(t, "--duration", "40s")
+	report := torture(t, "--untraced", "--duration", "40s")
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
 		t.Error("too little happened for this to prove anything")
 	}
