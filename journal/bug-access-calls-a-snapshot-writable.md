@@ -8,4 +8,4 @@
 
 This is what is left of [an earlier bug](fixed/bug-field-pinned-directory-claims-to-be-writable.md).
 
-**Test** None yet.
+**Test** `internal/lab/e2e/reproducers/testdata/access-calls-a-snapshot-writable`, which is expected to fail.

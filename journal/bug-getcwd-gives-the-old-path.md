@@ -8,4 +8,4 @@
 
 This is what is left of [an earlier bug](fixed/bug-mount-dotdot-acts-in-old-parent.md).
 
-**Test** None yet.
+**Test** `internal/lab/e2e/reproducers/testdata/getcwd-gives-the-old-path`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 See [weaknesses](weaknesses-and-promises.md).
 
-**Test** None yet.
+**Test** `internal/lab/e2e/reproducers/testdata/old-modes-and-facts-above-a-subtree`, which is expected to fail.

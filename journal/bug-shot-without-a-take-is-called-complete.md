@@ -8,4 +8,4 @@
 
 See [the verdict without guesses](verdict-without-guesses.md). A pass that nobody declared cannot be known, but frames of two jobs could be reported.
 
-**Test** None yet.
+**Test** `internal/lab/e2e/reproducers/testdata/shot-without-a-take-is-called-complete`, which is expected to fail.

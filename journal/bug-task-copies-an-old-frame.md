@@ -8,4 +8,4 @@
 
 This is what is left of [an earlier bug](fixed/bug-task-passes-off-an-older-takes-frame.md).
 
-**Test** None yet.
+**Test** `internal/lab/e2e/reproducers/testdata/task-copies-an-old-frame`, which is expected to fail.

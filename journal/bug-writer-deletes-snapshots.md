@@ -8,4 +8,4 @@
 
 **A way to fix it** Let only its taker, the directory's owner or root delete one.
 
-**Test** None yet.
+**Test** `internal/lab/e2e/reproducers/testdata/writer-deletes-snapshots`, which is expected to fail.

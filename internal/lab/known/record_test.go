@@ -31,17 +31,16 @@ func add(set map[string]bool, pattern *regexp.Regexp, text string) {
 
 // untested lists the known issues that no test shows. Their files say why.
 var untested = []string{
-	"access-calls-a-snapshot-writable",
 	"check-read-beside-overwrite-gives-zeros",
 	"check-read-beside-truncate-gives-zeros",
 	"close-is-heard-late",
 	"crew-put-back-with-its-memory",
 	"farm-that-starts-with-its-metas-drowns-them",
 	"first-releases-torn-rollback-is-unnoticed",
+	"fix-killed-viewer-spoils-a-neighbours-frame",
 	"forced-recovery-loses-the-missing-metas-changes",
 	"forgotten-vacancy-hides-half-a-take",
 	"gateways-share-no-locks",
-	"getcwd-gives-the-old-path",
 	"hidden-hypervisor-gets-leases",
 	"kernel-pages-lag",
 	"late-write-is-overwritten-by-a-rollback",
@@ -51,7 +50,6 @@ var untested = []string{
 	"mount-death-leaves-a-call-in-doubt",
 	"mount-unmount-leaves-closed-file-unfinished",
 	"new-mount-joins-another-cluster",
-	"old-modes-and-facts-above-a-subtree",
 	"old-timeline-gives-a-sequence-twice",
 	"open-waits-for-a-stalled-truncation-after-a-chmod",
 	"preempted-resize-shows-zeros",
@@ -62,17 +60,13 @@ var untested = []string{
 	"revocation-and-permits-last-too-long",
 	"rollback-with-an-unknown-outcome",
 	"secret-cannot-be-changed",
-	"shot-without-a-take-is-called-complete",
 	"signal-interrupts-a-tasks-attribute-call",
 	"single-calls-stall-on-busy-cores",
 	"slow-mapper-loses-its-stores",
 	"stalled-append-holds-up-other-files",
-	"task-copies-an-old-frame",
 	"two-old-disks-beside-a-silent-meta",
 	"two-stores-lost-before-the-third-copy",
-	"unseen-death-leaves-a-finished-file",
 	"write-back-saves-part-of-a-waiting-write",
-	"writer-deletes-snapshots",
 }
 
 func TestMarksAndJournalNameTheSameBugs(t *testing.T) {

@@ -22,7 +22,10 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 
 // certain lists the bugs that show however busy the machine is. The other
 // scripts judge time, or depend on who wins a race.
-var certain = []string{}
+var certain = []string{
+	"access-calls-a-snapshot-writable", "fix-remote-rename-drops-directory-lock", "fix-rollback-frees-a-remade-lock-file",
+	"mount-append-goes-to-wrong-place", "old-modes-and-facts-above-a-subtree", "writer-deletes-snapshots",
+}
 
 func TestReproducers(t *testing.T) {
 	labtest.NeedFUSE(t)
