@@ -42,6 +42,7 @@ type heldPin struct {
 	draftOf  uint64
 	users    int
 	lastUsed time.Time
+	since    time.Time // The pin is no newer. It is zero if that is unknown.
 }
 
 // Pin returns a directory in a hidden snapshot, which has all that any client had confirmed before the call. All who pin
@@ -95,6 +96,19 @@ func (c *Client) pinChosen(ctx context.Context, dir Node, find *pb.FindPinReques
 		c.expectReads(Node{Snapshot: sequence, Ino: dir.Ino})
 	}
 	return Node{Snapshot: sequence, Ino: dir.Ino}, release, nil
+}
+
+// HeldPin returns the directory of a pin that the client holds, and for how long at least it has. It returns zeros for any other.
+func (c *Client) HeldPin(sequence uint64) (dir Node, age time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	pin := c.pins.bySequence[sequence]
+	if pin == nil {
+		return Node{}, 0
+	} else if !pin.since.IsZero() {
+		age = time.Since(pin.since)
+	}
+	return Node{Ino: pin.dir}, age
 }
 
 // usePin counts a user of a pin that the choice allows. It takes Client.mu.
@@ -189,7 +203,7 @@ func (c *Client) sendPinsLocked(ctx context.Context, s *save.Session, take *pb.P
 		return 0, syscall.Errno(holds.Errno)
 	}
 	if holds.Taken != 0 && p.bySequence[holds.Taken] == nil {
-		p.bySequence[holds.Taken] = &heldPin{dir: take.GetDir(), lastUsed: time.Now()}
+		p.bySequence[holds.Taken] = &heldPin{dir: take.GetDir(), lastUsed: time.Now(), since: time.Now()}
 	}
 	return holds.Taken, nil
 }

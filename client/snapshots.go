@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 	"syscall"
@@ -39,6 +40,18 @@ type Snapshot struct {
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
+}
+
+// OriginOf returns the Origin that a copy of one directory in the snapshot gets. It is odd. Sequences and inodes
+// are unique only within a cluster, so it also takes in the time, which has nanoseconds.
+// A copy stands for its original, so changes can be sent in either direction.
+func (s Snapshot) OriginOf(dir uint64) uint64 {
+	if s.Origin&1 != 0 && s.Dir == dir { // An ancestor's is a copy of something else.
+		return s.Origin
+	}
+	hash := fnv.New64a()
+	fmt.Fprint(hash, dir, s.Sequence, s.Created.UnixNano())
+	return hash.Sum64() | 1
 }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {

@@ -12,8 +12,10 @@
 package acl
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"syscall"
 )
 
@@ -186,4 +188,26 @@ func (l List) NewMode(asked, umask uint32) uint32 {
 		return asked &^ (umask & 0o777)
 	}
 	return asked & l.ModeAfter(asked)
+}
+
+// ForAnyGroup returns permissions that give nobody more than these do, whichever group the file has. Named entries keep theirs.
+func (f File) ForAnyGroup() File {
+	least := uint32(7)
+	list := cmp.Or(f.List, OfMode(f.Mode)).WithMode(f.Mode)
+	entries := slices.Collect(list.entries())
+	for _, e := range entries {
+		if e.Tag != Owner && e.Tag != User {
+			least &= e.Perm
+		}
+	}
+	for i, e := range entries {
+		if e.Tag == OwningGroup || e.Tag == Others {
+			entries[i].Perm = least
+		}
+	}
+	list = Of(entries...)
+	if f.Mode = list.ModeAfter(f.Mode); f.List != "" {
+		f.List = list
+	}
+	return f
 }

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"errors"
 	"slices"
 	"syscall"
 
@@ -80,26 +79,12 @@ func (r controlled) ChangeTake(deed client.TakeDeed, take client.Take) error {
 		return err
 	} else if len(take.Inputs) > wire.MaxInputs {
 		return syscall.E2BIG
+	} else if deed != client.BeginTake {
+		take.Inputs, take.Links = nil, nil
+	} else if err := r.vouchFor(&take); err != nil {
+		return err
 	}
 	return r.client.ChangeTake(client.AsUser(r.ctx, r.caller.Uid), r.here(), deed, take)
-}
-
-// UseInput lets the caller see only what she could have reached: the pinned directory's own mode still applies.
-func (r controlled) UseInput(token, sequence uint64) (name string, _ error) {
-	t, err := r.tasks.find(r.caller.Uid, token)
-	if err != nil {
-		return "", err
-	}
-	pinned, parent, err := r.client.Input(r.ctx, t.Take.Take, sequence)
-	if errors.Is(err, syscall.ESTALE) {
-		return "", syscall.ENOENT // The kernel would get that anyway, from a directory.
-	} else if err != nil {
-		return "", err
-	}
-	if above := r.table.Parent(r.node); pinned.Ino != r.here().Ino && (above == nil || above.ID.Ino != parent || above.ID.ReadOnly()) {
-		return "", syscall.EXDEV
-	}
-	return r.offerPinned(token, pinned, 0, func() {})
 }
 
 func (r controlled) HasLosses(shard realm.Shard) (bool, error) {

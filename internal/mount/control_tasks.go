@@ -57,26 +57,29 @@ func (r controlled) BeginTask(live []uint64, options control.TaskOptions) (token
 	return t.token, r.tasks.gateName(t.uid), err
 }
 
-func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, err error) {
+func (r controlled) Pin(token, sequence uint64, covered []uint64) (pinned control.Pinned, _ error) {
 	id, release, err := r.pinned(token, sequence, covered)
 	if err != nil {
-		return "", err
+		return pinned, err
 	}
-	return r.offerPinned(token, id, sequence, release)
+	guards, err := r.guardsPassedByRoot(sequence)
+	if err != nil {
+		release()
+		return pinned, err
+	}
+	_, pinned.Age = r.client.HeldPin(id.Snapshot)
+	pinned.Source, err = r.offerPinned(token, id, guards, release)
+	return pinned, err
 }
 
-// offerPinned makes a directory in a snapshot a source of a task. It takes the sequence again if the snapshot has a name.
-func (r controlled) offerPinned(token uint64, id client.Node, sequence uint64, release func()) (name string, err error) {
+// offerPinned makes a directory in a snapshot a source of a task. For the guards, see view_guards.go.
+func (r controlled) offerPinned(token uint64, id client.Node, guards []acl.File, release func()) (name string, err error) {
 	defer func() {
 		if err != nil {
 			release()
 		}
 	}()
 	attr, err := r.client.Stat(r.ctx, id, client.Recent)
-	if err != nil {
-		return "", err
-	}
-	guards, err := r.guardsPassedByRoot(sequence)
 	if err != nil {
 		return "", err
 	}
@@ -181,8 +184,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 	}
 	var above []acl.File // The parent comes first. The kernel has just walked there.
 	for n := r.table.Parent(r.node); entry.Here && n != nil && len(above) < len(names); n = r.table.Parent(n) {
-		told := r.table.LastAttr(n)
-		above = append(above, acl.File{Mode: told.Mode, UID: told.Uid, GID: told.Gid, List: n.acl.latest()})
+		above = append(above, r.toldAccess(n))
 	}
 	return r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		top := t.sources[name]

@@ -25,7 +25,8 @@ type device struct{ major, minor int }
 func deviceOf(m *mountinfo.Info) device { return device{m.Major, m.Minor} }
 
 // open is openDirectory. A link on another file system, or "..", may lead to something that is newer than the launch's walk. So that ends first.
-func (l *layout) open(given string) (dir *os.File, resolved string, links []*item, err error) {
+func (l *layout) open(tree Tree) (dir *os.File, resolved string, links []*item, err error) {
+	given := tree.Path
 	if len(l.launches) > 0 && !strings.Contains("/"+given+"/", "/../") {
 		if dir, resolved, _, err = openDirectory(given, false); err == nil {
 			return dir, resolved, nil, nil
@@ -34,7 +35,11 @@ func (l *layout) open(given string) (dir *os.File, resolved string, links []*ite
 	if err := l.endLaunch(); err != nil {
 		return nil, "", nil, err
 	}
-	return openDirectory(given, true)
+	dir, resolved, links, err = openDirectory(given, tree.Sequence == 0)
+	if errors.Is(err, unix.ELOOP) && tree.Sequence != 0 {
+		err = errors.New("a symbolic link has taken its place, or that of a directory above it, since the take began")
+	}
+	return dir, resolved, links, err
 }
 
 // beginLaunch follows the open of each named directory. It only saves time, so it passes over what it cannot see in a table of mounts.
@@ -85,4 +90,10 @@ func (l *layout) pinAll() error {
 func statKnown(fd int) (stat unix.Statx_t, err error) {
 	err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO, &stat)
 	return stat, err
+}
+
+// InodeOf returns the number of an open file's inode. It asks no server.
+func InodeOf(file *os.File) (uint64, error) {
+	stat, err := statKnown(int(file.Fd()))
+	return stat.Ino, err
 }

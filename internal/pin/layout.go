@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -39,7 +40,7 @@ type item struct {
 	kind       kind
 	path       string
 	detail     string   // A snapshot's name, or a link's target.
-	sequence   uint64   // See Tree.
+	tree       Tree     // Of one that is pinned or live.
 	dir        *os.File // Of one that is pinned or live.
 	pinned     string   // The source of one that is pinned,
 	pinFailure error    // or why it has none.
@@ -58,6 +59,7 @@ type mount struct {
 // layout is what a task is to see, and the binds that show it.
 type layout struct {
 	task     Task
+	begun    time.Time // Before it opened any directory.
 	opened   []*os.File
 	launches map[device]*os.File // The directories by which this thread has begun one.
 	outputs  []output
@@ -69,7 +71,7 @@ type layout struct {
 
 // newLayout returns a layout that must be closed, even after an error. The goroutine must keep its thread until then.
 func newLayout(t Task) (*layout, error) {
-	l := &layout{task: t, launches: map[device]*os.File{}}
+	l := &layout{task: t, begun: time.Now(), launches: map[device]*os.File{}}
 	table, err := visibleMounts()
 	if err != nil {
 		return l, err
@@ -79,17 +81,19 @@ func newLayout(t Task) (*layout, error) {
 		items = append(items, &item{kind: link, path: fixed.Path, detail: fixed.Target})
 	}
 	for _, tree := range t.Trees {
-		dir, resolved, links, err := l.open(tree.Path)
+		dir, resolved, links, err := l.open(tree)
 		if err != nil {
 			return l, fmt.Errorf("%q: %w", tree.Path, err)
 		}
 		l.beginLaunch(dir, table)
-		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, sequence: tree.Sequence, dir: dir}
+		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, tree: tree, dir: dir}
 		if tree.Live {
 			named.kind = live
 		}
 		l.opened, items = append(l.opened, dir), append(append(items, links...), named)
-		if strings.Contains(resolved+"/", "/"+realm.SnapDir+"/") {
+		if ino, _ := InodeOf(dir); tree.Inode != 0 && ino != tree.Inode {
+			return l, fmt.Errorf("%q: %w", tree.Path, namespace.ErrReplaced)
+		} else if strings.Contains(resolved+"/", "/"+realm.SnapDir+"/") {
 			return l, fmt.Errorf("%q is in a snapshot: name the live directory, as DIR@SNAPSHOT", tree.Path)
 		}
 	}
@@ -282,34 +286,6 @@ func (it *item) snapshotSuits(top string, inner *item) bool {
 	return isPlainDirectory(top+"/"+way) && (os.Geteuid() != 0 || guardAlike(top, it.path, way))
 }
 
-func (l *layout) pin(m *mount, it *item) (source string, _ error) {
-	if it.detail == "" && it.sequence != 0 {
-		return useInput(m, it)
-	} else if it.detail == "" {
-		return m.task.Pin(it.dir, 0, inodeNumbers(it.inner, pinned, live)...)
-	}
-	snapshot, err := l.task.FindSnapshot(control.Subject{Dir: it.path}, it.detail)
-	if errors.Is(err, syscall.ENOENT) {
-		return "", fmt.Errorf("it is in no snapshot called %q; 'realmfs snapshot list' shows those that it is in", it.detail)
-	} else if err != nil {
-		return "", err
-	} else if it.sequence != 0 && it.sequence != snapshot.Sequence {
-		return "", fmt.Errorf("the snapshot %q is not the one that had this name when the take began", it.detail)
-	}
-	return m.task.Pin(it.dir, snapshot.Sequence)
-}
-
-func useInput(m *mount, it *item) (string, error) {
-	source, err := m.task.UseInput(it.dir, it.sequence)
-	switch {
-	case errors.Is(err, syscall.ENOENT):
-		return "", errors.New("its state for this take is no longer kept: begin a fix that names its inputs")
-	case errors.Is(err, syscall.EXDEV):
-		return "", errors.New("a directory above it has been moved or replaced since the take began")
-	}
-	return source, err
-}
-
 // inodeNumbers returns those of the named directories of some kinds. It asks no server.
 func inodeNumbers(items []*item, kinds ...kind) (inos []uint64) {
 	for _, it := range items {
@@ -324,16 +300,16 @@ func inodeNumbers(items []*item, kinds ...kind) (inos []uint64) {
 
 // isPlainDirectory reports whether a path leads to a directory, by no symbolic link.
 func isPlainDirectory(path string) bool {
-	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
-	return err == nil && unix.Close(fd) == nil
+	dir, err := OpenPlain(path, unix.O_PATH)
+	return err == nil && dir.Close() == nil
 }
 
 // guardAlike reports whether two trees have the same permissions on the way to a path below their tops.
 func guardAlike(a, b, way string) bool {
 	for way != "." {
 		way = path.Dir(way)
-		first, err := accessOf(a + "/" + way)
-		second, otherErr := accessOf(b + "/" + way)
+		first, err := AccessOf(a + "/" + way)
+		second, otherErr := AccessOf(b + "/" + way)
 		if err != nil || otherErr != nil || first != second {
 			return false
 		}
@@ -341,17 +317,24 @@ func guardAlike(a, b, way string) bool {
 	return true
 }
 
-func accessOf(dir string) (acl.File, error) {
+// AccessOf returns a directory's permissions.
+func AccessOf(dir string) (acl.File, error) {
 	var stat unix.Stat_t
 	if err := unix.Stat(dir, &stat); err != nil {
 		return acl.File{}, err
 	}
+	list, err := ListOf(dir, acl.AccessName)
+	return acl.File{Mode: stat.Mode, UID: stat.Uid, GID: stat.Gid, List: list}, err
+}
+
+// ListOf returns one of a directory's two ACLs, which may be empty.
+func ListOf(dir, name string) (acl.List, error) {
 	list := make([]byte, acl.MaxSize)
-	size, err := unix.Getxattr(dir, acl.AccessName, list)
+	size, err := unix.Getxattr(dir, name, list)
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
 		err = nil
 	}
-	return acl.File{Mode: stat.Mode, UID: stat.Uid, GID: stat.Gid, List: acl.List(list[:max(size, 0)])}, err
+	return acl.List(list[:max(size, 0)]), err
 }
 
 // workingDirectory returns the path by which the command must find its working directory again, or "" if no bind affects that.

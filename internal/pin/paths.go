@@ -74,17 +74,25 @@ func openDirectory(given string, followsLinks bool) (dir *os.File, resolved stri
 		}
 		given = working + "/" + given
 	}
-	how := &unix.OpenHow{Flags: unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
-	fd, err := unix.Openat2(unix.AT_FDCWD, given, how)
+	dir, err = OpenPlain(given, unix.O_RDONLY)
 	if errors.Is(err, unix.ELOOP) && followsLinks { // Each step of this walk may cost a round trip, so it is not the first try.
 		if given, links, err = followLinks(given); err == nil {
-			fd, err = unix.Openat2(unix.AT_FDCWD, given, how)
+			dir, err = OpenPlain(given, unix.O_RDONLY)
 		}
 	}
 	if err != nil {
 		return nil, "", nil, err
 	}
-	return os.NewFile(uintptr(fd), given), path.Clean(given), links, nil
+	return dir, path.Clean(given), links, nil
+}
+
+// OpenPlain opens a directory by a path that has no symbolic link. Its error is an errno.
+func OpenPlain(given string, flags uint64) (*os.File, error) {
+	fd, err := unix.Openat2(unix.AT_FDCWD, given, &unix.OpenHow{Flags: flags | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), given), nil
 }
 
 // Resolve opens a directory as a task would. It also returns its path without symbolic links, and the links on the way.

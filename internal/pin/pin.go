@@ -30,7 +30,10 @@ type Tree struct {
 	Live     bool
 	Snapshot string // Of one that is not live. Empty for its present state.
 	// Sequence, unless it is 0, is that of the Snapshot. Without one it is that of a pin which is kept for the task's take.
+	// Such a Path must have no symbolic links.
 	Sequence uint64
+	Origin   uint64 // Unless it is 0, a copy of the Snapshot will do, which has this.
+	Inode    uint64 // Unless it is 0, the Path must lead to the one with this number.
 }
 
 // Link is a symbolic link, at an absolute path that leads through no other.
@@ -60,11 +63,17 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	runtime.LockOSThread() // A launch belongs to one thread.
 	s := newSupervisor(t.Tell)
 	s.leaveAfter, s.onLeave = t.LeaveAfter, t.OnLeave
-	l, err := newLayout(t)
-	defer l.close()
+	var l *layout
+	err := UntilSettled(func() (err error) {
+		if l, err = newLayout(t); err != nil {
+			l.close()
+		}
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}
+	defer l.close()
 	dir, err := l.workingDirectory()
 	if err != nil {
 		return 0, err

@@ -1,6 +1,7 @@
 package take
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,13 +37,20 @@ type Request struct {
 // beginning is a take on its way to being declared.
 type beginning struct {
 	*Take
-	shot   *Shot
-	made   []string   // The directories that it has made, outermost first.
+	dirMaker
 	pinned []*os.File // Each holds a pin until the timeline keeps that.
 }
 
 // Begin declares a take, makes the directories of its outputs and pins its inputs. After an error, none of that is left.
-func (s *Shot) Begin(ctx context.Context, r Request, shotSpelt string) (_ *Take, err error) {
+func (s *Shot) Begin(ctx context.Context, r Request, shotSpelt string) (t *Take, err error) {
+	err = pin.UntilSettled(func() (err error) {
+		t, err = s.begin(ctx, r, shotSpelt)
+		return err
+	})
+	return t, err
+}
+
+func (s *Shot) begin(ctx context.Context, r Request, shotSpelt string) (_ *Take, err error) {
 	all, err := s.Takes()
 	if err = errors.Join(checkName(r.Name), err); err != nil {
 		return nil, err
@@ -53,13 +61,18 @@ func (s *Shot) Begin(ctx context.Context, r Request, shotSpelt string) (_ *Take,
 	if err != nil {
 		return nil, err
 	}
-	b := &beginning{Take: t, shot: s}
+	if r.Fixes != "" && len(r.Inputs) == 0 {
+		if err := s.checkInherited(ctx, t.fixed, r); err != nil {
+			return nil, err
+		}
+	}
+	b := &beginning{Take: t, dirMaker: dirMaker{shot: s}}
 	defer func() { b.end(err) }()
-	if err := b.makeDir(Declarations); err != nil {
+	if _, err := b.makeDir(Declarations); err != nil {
 		return nil, err
 	}
 	for _, o := range t.Outputs { // They come first, so that an input around them has a place for each.
-		if err := b.makeDir(o.dir()); err != nil {
+		if _, err := b.makeDir(o.dir()); err != nil {
 			return nil, err
 		}
 	}
@@ -68,7 +81,7 @@ func (s *Shot) Begin(ctx context.Context, r Request, shotSpelt string) (_ *Take,
 			return nil, fmt.Errorf("the input %q: %w", tree.Path, err)
 		}
 	}
-	return t, b.declare()
+	return t, b.declare(ctx)
 }
 
 // checkRepeated is for a job that has been requeued from its start. Its take goes on, with the inputs as they were.
@@ -172,33 +185,16 @@ func (t *Take) becomeFix(r Request, all Takes) error {
 	return nil
 }
 
-// makeDir gives a new directory the mode of its parent, since the tasks may run as another user.
-func (b *beginning) makeDir(way string) error {
-	dir, err := b.shot.open(way, unix.O_DIRECTORY|unix.O_PATH)
-	switch {
-	case err == nil:
-		return dir.Close()
-	case errors.Is(err, syscall.ELOOP) || errors.Is(err, syscall.EXDEV):
-		return fmt.Errorf("%q is behind a symbolic link or in another mount, so the shot's snapshots would not hold it", way)
-	case !errors.Is(err, syscall.ENOENT) || way == ".":
-		return err
+// checkInherited fails if the tasks of a fix could not use the inputs of the take that it fixes. The timeline checks the pins.
+func (s *Shot) checkInherited(ctx context.Context, fixed *Take, r Request) error {
+	for _, tree := range s.treesOf(fixed) {
+		if tree.Snapshot == "" {
+			continue
+		} else if _, err := tree.Find(r.FindSnapshot); err != nil {
+			return fmt.Errorf("the input %q of take %q: %w", tree.Path, fixed.Name, err)
+		}
 	}
-	if err := b.makeDir(path.Dir(way)); err != nil {
-		return err
-	}
-	var parent unix.Stat_t
-	fd := int(b.shot.dir.Fd())
-	if err = unix.Fstatat(fd, path.Dir(way), &parent, 0); err == nil {
-		err = unix.Mkdirat(fd, way, 0o777)
-	}
-	if err == nil {
-		b.made = append(b.made, way)
-		err = unix.Fchmodat(fd, way, parent.Mode&0o7777|0o700, 0)
-	}
-	if err != nil && !errors.Is(err, syscall.EEXIST) { // Another take may begin at the same time.
-		return fmt.Errorf("cannot make %q: %w", way, err)
-	}
-	return nil
+	return s.checkLinks(ctx, fixed)
 }
 
 func (b *beginning) addInput(ctx context.Context, tree pin.Tree, r Request) error {
@@ -214,8 +210,8 @@ func (b *beginning) addInput(ctx context.Context, tree pin.Tree, r Request) erro
 		return errors.New("the take writes in that very directory: give its outputs one of their own")
 	}
 	for _, link := range links {
-		if way, err := b.wayTo(link.Path); err == nil && !slices.Contains(b.Links, Link{way, link.Target}) { // No task could keep the others.
-			b.Links = append(b.Links, Link{way, link.Target})
+		if err := b.addLink(link); err != nil {
+			return err
 		}
 	}
 	if i := slices.IndexFunc(b.Inputs, func(other Input) bool { return other.Path == input.Path }); i >= 0 {
@@ -228,21 +224,39 @@ func (b *beginning) addInput(ctx context.Context, tree pin.Tree, r Request) erro
 	if input.Takes, err = b.takesIn(ctx, input, r); err != nil {
 		return err
 	}
-	if input.Snapshot == "" {
-		input.Sequence, err = control.PinInput(dir)
-	} else {
-		input.Sequence, err = sequenceOf(r.FindSnapshot, control.Subject{Dir: resolved}, input.Snapshot)
+	if input.Snapshot != "" {
+		err = b.findSnapshot(&input, resolved, r)
+	} else if input.Sequence, err = control.PinInput(dir); err == nil || errors.Is(err, syscall.ENOENT) {
+		err = cmp.Or(pin.CheckStill(tree.Path, dir), err)
 	}
 	b.Inputs = append(b.Inputs, input)
 	return err
 }
 
-func sequenceOf(find func(control.Subject, string) (client.Snapshot, error), dir control.Subject, name string) (uint64, error) {
-	snapshot, err := find(dir, name)
-	if errors.Is(err, syscall.ENOENT) {
-		return 0, fmt.Errorf("it is in no snapshot called %q", name)
+func (b *beginning) addLink(found pin.Link) error {
+	way, err := b.wayTo(found.Path)
+	if err != nil {
+		return nil // No task could keep it.
 	}
-	return snapshot.Sequence, err
+	link := Link{Path: way, Target: found.Target}
+	dir, _, err := b.shot.placeOf(link)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if link.Dir, err = pin.InodeOf(dir); !slices.Contains(b.Links, link) {
+		b.Links = append(b.Links, link)
+	}
+	return err
+}
+
+func (b *beginning) findSnapshot(input *Input, dir string, r Request) error {
+	snapshot, err := r.FindSnapshot(control.Subject{Dir: dir}, input.Snapshot)
+	if errors.Is(err, syscall.ENOENT) {
+		return fmt.Errorf("it is in no snapshot called %q", input.Snapshot)
+	}
+	input.Sequence, input.Origin = snapshot.Sequence, snapshot.OriginOf(snapshot.Dir)
+	return err
 }
 
 // wayTo returns the path from the shot to something in the same mount.
@@ -264,23 +278,30 @@ func (b *beginning) wayTo(absolute string) (string, error) {
 }
 
 // declare has the timeline keep the inputs before any task can find the take.
-func (b *beginning) declare() error {
-	told := client.Take{ID: b.ID, Name: b.Name, Fixes: b.Fixes}
+func (b *beginning) declare(ctx context.Context) error {
+	told, isKept := client.Take{ID: b.ID, Name: b.Name, Fixes: b.Fixes}, false
 	for _, input := range b.Inputs {
 		if input.Snapshot == "" {
 			told.Inputs = append(told.Inputs, input.Sequence)
 		}
 	}
-	switch err := control.ChangeTake(b.shot.dir, client.BeginTake, told); {
-	case errors.Is(err, syscall.ENOENT) && len(b.pinned) == 0 && len(told.Inputs) > 0:
-		return errors.New("the inputs of the take that it fixes are no longer kept: name its own with --input")
-	case errors.Is(err, syscall.EDQUOT):
-		return errors.New("the takes of this credential keep too many inputs: cancel some that are over")
-	case err != nil:
-		return explain(err)
+	for _, link := range b.Links {
+		told.Links = append(told.Links, client.LinkTo(link.Target, link.Dir, path.Base(link.Path)))
 	}
-	err := b.shot.write(b.Take, unix.RENAME_NOREPLACE)
-	if err != nil {
+	err := b.shot.write(b.Take, unix.RENAME_NOREPLACE, func() error {
+		err := control.ChangeTake(b.shot.dir, client.BeginTake, told)
+		isKept = err == nil
+		switch {
+		case errors.Is(err, syscall.ENOENT) && len(b.pinned) == 0 && len(told.Inputs) > 0:
+			return errors.New("the inputs of the take that it fixes are no longer kept: name its own with --input")
+		case errors.Is(err, syscall.EDQUOT):
+			return errors.New("the takes of this credential keep too many inputs: cancel some that are over")
+		case err == nil && len(b.pinned) > 0 && b.shot.checkLinks(ctx, b.Take) != nil: // The mount came too late to see one.
+			return pin.ErrMoved
+		}
+		return explain(err)
+	})
+	if err != nil && isKept {
 		_ = control.ChangeTake(b.shot.dir, client.CancelTake, told) // Or else the inputs expire.
 	}
 	if errors.Is(err, syscall.EEXIST) {
@@ -293,10 +314,8 @@ func (b *beginning) end(failure error) {
 	for _, dir := range b.pinned {
 		dir.Close()
 	}
-	for _, way := range slices.Backward(b.made) {
-		if failure != nil && !errors.Is(failure, errNameTaken) { // The take that has won the name may need them.
-			_ = unix.Unlinkat(int(b.shot.dir.Fd()), way, unix.AT_REMOVEDIR) // Somebody else may have begun to use it.
-		}
+	if failure != nil && !errors.Is(failure, errNameTaken) { // The take that has won the name may need them.
+		b.undo()
 	}
 }
 
@@ -306,13 +325,14 @@ func (s *Shot) Cancel(name string) (*Take, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !t.Cancelled {
-		t.Cancelled = true
-		if err := s.write(t, 0); err != nil {
-			return nil, err
-		}
+	record := func() error {
+		return explain(control.ChangeTake(s.dir, client.CancelTake, client.Take{ID: t.ID, Name: t.Name}))
 	}
-	return t, explain(control.ChangeTake(s.dir, client.CancelTake, client.Take{ID: t.ID, Name: t.Name}))
+	if t.Cancelled {
+		return t, record()
+	}
+	t.Cancelled = true
+	return t, s.write(t, 0, record)
 }
 
 // explain has only an errno to go by, since that is all that a mount passes on.

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
@@ -58,6 +60,7 @@ type Input struct {
 	Path     string `json:"path"`               // From the shot, since machines differ in their mount points.
 	Snapshot string `json:"snapshot,omitempty"` // Empty for a pin that is kept for the take.
 	Sequence uint64 `json:"sequence,string"`
+	Origin   uint64 `json:"origin,string,omitempty"` // What the copies of the Snapshot have, at a mirror.
 	// Takes has the names of those of the shot whose outputs it holds, unless Snapshot is a take's.
 	Takes []string `json:"takes,omitempty"`
 }
@@ -66,6 +69,7 @@ type Input struct {
 type Link struct {
 	Path   string `json:"path"` // From the shot.
 	Target string `json:"target"`
+	Dir    uint64 `json:"dir,string,omitempty"` // The inode of its directory. Takes from before level 5 may lack it.
 }
 
 // checkName allows what can also name a snapshot, and follow the @ in SHOT@NAME.
@@ -140,6 +144,24 @@ func (t *Take) check() (err error) {
 			return err
 		} else if slices.ContainsFunc(t.Outputs[:i], o.isLike) {
 			return fmt.Errorf("the output %q is named twice: give it only the last step that writes it", o.Pattern)
+		}
+	}
+	return cmp.Or(checkName(t.Name), t.checkInputs())
+}
+
+func (t *Take) checkInputs() error {
+	isWay := func(way string) bool { return !path.IsAbs(way) && path.Clean(way) == way }
+	if len(t.Inputs) > wire.MaxInputs {
+		return fmt.Errorf("a take may have %d inputs", wire.MaxInputs)
+	}
+	for _, input := range t.Inputs {
+		if !isWay(input.Path) || input.Sequence == 0 {
+			return fmt.Errorf("the input %q lacks a plain path from the shot, or its state", input.Path)
+		}
+	}
+	for _, link := range t.Links {
+		if !isWay(link.Path) || link.Target == "" {
+			return fmt.Errorf("the link %q lacks a plain path from the shot, or its target", link.Path)
 		}
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -76,7 +75,7 @@ func (s *Shot) In(snapshot client.Snapshot) (*Shot, error) {
 func (s *Shot) Close() { s.dir.Close() }
 
 // self is a path that leads to the shot for as long as it is open.
-func (s *Shot) self() string { return fmt.Sprint("/proc/self/fd/", s.dir.Fd()) }
+func (s *Shot) self() string { return pathTo(s.dir) }
 
 // open follows no symbolic link and enters no other mount, since the shot's snapshots would not hold what lies there.
 func (s *Shot) open(way string, flags int) (*os.File, error) {
@@ -136,8 +135,7 @@ func (s Reader) Takes() (Takes, error) {
 
 func (s Reader) read(name string) (*Take, error) {
 	t := &Take{}
-	decode := func(file io.Reader) error { return json.NewDecoder(io.LimitReader(file, maxDeclaration)).Decode(t) }
-	if err := s.source.ReadFile(Declarations+"/"+name, decode); err != nil {
+	if err := s.source.ReadFile(Declarations+"/"+name, t.decode); err != nil {
 		return nil, err
 	} else if t.Name != name {
 		return nil, fmt.Errorf("it is that of %q, under another name", t.Name)
@@ -145,25 +143,52 @@ func (s Reader) read(name string) (*Take, error) {
 	return t, t.check()
 }
 
-// write stores a declaration in one step. The flags are those of renameat2.
-func (s *Shot) write(t *Take, flags uint) error {
+func (t *Take) decode(file io.Reader) error {
+	return json.NewDecoder(io.LimitReader(file, maxDeclaration)).Decode(t)
+}
+
+// write stores a declaration in one step, with the flags of renameat2. It calls record once nothing but a fault or a race can
+// keep it from that, and changes nothing if record fails.
+func (s *Shot) write(t *Take, flags uint, record func() error) error {
 	text, err := json.MarshalIndent(t, "", "  ")
 	if err != nil {
 		return err
 	}
-	temporary, fd := Declarations+"/.new-"+rand.Text(), int(s.dir.Fd())
-	file, err := s.open(temporary, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	dir, err := s.open(Declarations, unix.O_DIRECTORY|unix.O_PATH)
 	if err != nil {
 		return err
 	}
+	defer dir.Close()
+	temporary, fd := ".new-"+rand.Text(), int(dir.Fd())
+	file, err := openBelow(dir, temporary, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
+		return &fs.PathError{Op: "write in", Path: s.path + "/" + Declarations, Err: err}
+	}
 	_, err = file.Write(append(text, '\n'))
-	if err = errors.Join(err, file.Chmod(0o644), file.Close()); err == nil { // Its tasks run as other users, whatever the umask.
-		err = unix.Renameat2(fd, temporary, fd, path.Join(Declarations, t.Name), flags)
+	if err = errors.Join(err, file.Chmod(0o644), file.Close()); err == nil && flags&unix.RENAME_NOREPLACE == 0 { // Its tasks run as other users, whatever the umask.
+		err = checkSticky(fd, t.Name)
+	}
+	if err == nil {
+		err = record()
+	}
+	if err == nil {
+		err = unix.Renameat2(fd, temporary, fd, t.Name, flags)
 	}
 	if err != nil {
 		_ = unix.Unlinkat(fd, temporary, 0) // The first error is the one to report.
 	}
 	return err
+}
+
+// checkSticky fails if a directory's sticky bit keeps the caller from replacing a file.
+func checkSticky(dir int, name string) error {
+	var above, file unix.Stat_t
+	if err := errors.Join(unix.Fstat(dir, &above), unix.Fstatat(dir, name, &file, unix.AT_SYMLINK_NOFOLLOW)); err != nil {
+		return err
+	} else if above.Mode&unix.S_ISVTX != 0 && !slices.Contains([]uint32{0, above.Uid, file.Uid}, uint32(os.Geteuid())) {
+		return syscall.EPERM
+	}
+	return nil
 }
 
 // Find also returns all the shot's takes.

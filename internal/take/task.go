@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/pin"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
@@ -48,6 +49,10 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	}
 	defer shot.Close()
 	begun, a, err := t.prepare(ctx, shot)
+	var dirs map[string]uint64
+	if err == nil {
+		dirs, err = shot.remakeDirs(begun)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("cannot run a task of take %q: %w", t.Name, err)
 	}
@@ -55,7 +60,7 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 		return 0, err
 	}
 	t.OnLeave = func() { a.hasLeftovers = true }
-	status, err := t.pinned(shot, begun, a.task).Run()
+	status, err := t.pinned(shot, begun, a.task, dirs).Run()
 	if status != 0 || err != nil {
 		return status, err
 	}
@@ -101,12 +106,35 @@ func (t Task) prepare(ctx context.Context, shot *Shot) (*Take, *acceptor, error)
 	for _, f := range files {
 		a.before[f.path] = f.File
 	}
-	// Somebody may have cleared the frames away with their directory.
-	dirs := &beginning{shot: shot}
-	for _, dir := range begun.outputDirs() {
-		err = cmp.Or(err, dirs.makeDir(dir))
+	return begun, a, cmp.Or(err, shot.checkLinks(ctx, begun))
+}
+
+// remakeDirs returns the inode numbers of the outputs' directories. Somebody may have cleared the frames away with theirs.
+func (s *Shot) remakeDirs(t *Take) (map[string]uint64, error) {
+	maker := &dirMaker{shot: s, check: func(parent acl.File) error {
+		author, _, err := s.authorOf(t)
+		if err == nil && author != 0 && author != parent.UID && parent.Mode&0o022 == 0 { // Her groups are unknown.
+			return errors.New("the owner of the declaration may not write there")
+		}
+		return err
+	}}
+	dirs := map[string]uint64{}
+	for _, dir := range t.outputDirs() {
+		var err error
+		if dirs[dir], err = maker.makeDir(dir); err != nil {
+			maker.undo()
+			return nil, err
+		}
 	}
-	return begun, a, err
+	return dirs, nil
+}
+
+// treesOf returns a take's inputs.
+func (s *Shot) treesOf(t *Take) (trees []pin.Tree) {
+	for _, input := range t.Inputs {
+		trees = append(trees, pin.Tree{Path: path.Join(s.path, input.Path), Snapshot: input.Snapshot, Sequence: input.Sequence, Origin: input.Origin})
+	}
+	return trees
 }
 
 func (t *Take) outputDirs() (dirs []string) {
@@ -145,19 +173,17 @@ func (t Task) sources(shot *Shot, begun *Take, own []part) (sources control.Step
 	return sources, nil
 }
 
-func (t Task) pinned(shot *Shot, begun *Take, id uint64) pin.Task {
+func (t Task) pinned(shot *Shot, begun *Take, id uint64, dirs map[string]uint64) pin.Task {
 	task := t.Task
 	task.Strict, task.LeaveAfter = true, cmp.Or(task.LeaveAfter, leaveAfter)
 	task.Label = wire.ShortLabel(strings.TrimSuffix(fmt.Sprintf("take %s, frames %s", t.Name, t.Frames), ", frames "))
 	task.Take = client.TakeTask{Take: begun.ID, Step: stepID(t.Step), Task: id}
-	for _, input := range begun.Inputs {
-		task.Trees = append(task.Trees, pin.Tree{Path: path.Join(shot.path, input.Path), Snapshot: input.Snapshot, Sequence: input.Sequence})
-	}
+	task.Trees = append(task.Trees, shot.treesOf(begun)...)
 	for _, link := range begun.Links {
 		task.Links = append(task.Links, pin.Link{Path: path.Join(shot.path, link.Path), Target: link.Target})
 	}
 	for _, dir := range begun.outputDirs() { // By the caller's spelling, since the command may use the same links.
-		task.Trees = append(task.Trees, pin.Tree{Path: t.Shot + "/" + dir, Live: true})
+		task.Trees = append(task.Trees, pin.Tree{Path: t.Shot + "/" + dir, Live: true, Inode: dirs[dir]})
 	}
 	return task
 }

@@ -13,7 +13,9 @@ const (
 	// MaxInputs bounds the pins of one take, and MaxCredentialInputs those of all the takes that one credential has begun.
 	MaxInputs           = 64
 	MaxCredentialInputs = 1 << 15
-	// InputsKept is how long a take's pins outlast its latest task. Commands depend on it, and on the two above.
+	// MaxWaysBytes bounds a take's pb.TakeWays. Each InputBytes of them count as an input, if the take has fewer.
+	MaxWaysBytes, InputBytes = 64 << 10, 512
+	// InputsKept is how long a take's pins outlast its latest task. Commands depend on it, and on those above.
 	InputsKept = 7 * 24 * time.Hour
 
 	// NoteTaskEvery is how often a mount tells of each task that writes.
@@ -35,4 +37,11 @@ var (
 func ShortLabel(label string) string {
 	const most = 64
 	return strings.Clone(strings.ToValidUTF8(label[:min(len(label), most)], ""))
+}
+
+// HasAllAbove reports whether a snapshot is a pin that lists every directory which it lay in. It is then open only to the
+// credentials for those, since nobody can see or delete it before a directory is handed to others. A very deep one lists fewer.
+func HasAllAbove(snapshot *pb.Snapshot) bool {
+	within := snapshot.GetHidden().GetWithin()
+	return len(within) > 0 && within[0] == snapshot.Dir
 }

@@ -46,7 +46,7 @@ func limitsOf(ctx context.Context) *pb.Holder {
 
 // hasDir reports whether a directory is inside now, or was in a live snapshot. A
 // directory's own snapshots go wherever it goes; those of an ancestor show only what
-// was inside then. A pin also stays with those who could read its directory when it was taken.
+// was inside then. A pin stays with those who could read its directory when it was taken.
 func (s scope) hasDir(dir realm.Ino, at realm.Position) bool {
 	if s.all() {
 		return true
@@ -58,6 +58,8 @@ func (s scope) hasDir(dir realm.Ino, at realm.Position) bool {
 		if snapshot := s.Snapshot(at); uint64(dir) == snapshot.GetDir() {
 			if s.hasAny(snapshot.Hidden.GetWithin()) {
 				return true
+			} else if wire.HasAllAbove(snapshot) {
+				return false
 			}
 			at = realm.Live
 		}

@@ -18,7 +18,7 @@ type pinTable struct {
 	inputs    map[uint64]*pb.TakeInputs // By take.
 
 	holders     counts            // By sequence: sessions and takes.
-	inputCounts counts            // By credential: the sequences in its inputs.
+	inputCounts counts            // By credential: the weight of its takes' inputs.
 	sessions    counts            // By credential: its records in holds.
 	credentials map[uint64]counts // By credential, and then by sequence.
 }
@@ -113,8 +113,11 @@ func (t *pinTable) setInputs(take uint64, inputs *pb.TakeInputs) {
 }
 
 func (t *pinTable) countInputs(inputs *pb.TakeInputs, change int) {
+	if inputs != nil {
+		t.inputCounts.add(inputs.Credential, change*weightOf(inputs))
+	}
 	for _, sequence := range inputs.GetSequences() {
-		if t.inputCounts.add(inputs.Credential, change); t.snapshots[sequence] != nil {
+		if t.snapshots[sequence] != nil {
 			t.holders.add(sequence, change)
 		}
 	}

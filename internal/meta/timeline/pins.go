@@ -77,7 +77,7 @@ func (m *Machine) pinToShare(choice *pb.PinChoice, subtrees []realm.Ino) *pb.Sna
 }
 
 // staysWith reports whether a caller with these subtrees can read a pin wherever its directory goes. One that was taken before the
-// directory came into them is readable only while it is there.
+// directory came into them is closed to it.
 func staysWith(pin *pb.Snapshot, subtrees []realm.Ino) bool {
 	return len(subtrees) == 0 || slices.ContainsFunc(pin.Hidden.Within, func(dir uint64) bool { return slices.Contains(subtrees, realm.Ino(dir)) })
 }

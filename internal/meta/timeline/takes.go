@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -43,14 +45,14 @@ func (u update) changeTake(request *pb.TakeRequest) *pb.SnapshotOutcome {
 }
 
 func (u update) keepInputs(request *pb.TakeRequest) syscall.Errno {
-	if len(request.Inputs) == 0 {
+	if len(request.Inputs) == 0 && request.Ways == nil {
 		return 0
 	} else if u.pins.inputs[request.Id] != nil {
 		return syscall.EEXIST
 	}
 	inputs := &pb.TakeInputs{
 		Dir: request.Dir, Sequences: slices.Compact(slices.Sorted(slices.Values(request.Inputs))),
-		Credential: wire.DecodeHolder(u.caller).FirstSerial(), Used: u.time,
+		Credential: wire.DecodeHolder(u.caller).FirstSerial(), Used: u.time, Ways: request.Ways,
 	}
 	fixed := u.pins.inputs[request.Fixes]
 	for _, sequence := range inputs.Sequences {
@@ -61,11 +63,26 @@ func (u update) keepInputs(request *pb.TakeRequest) syscall.Errno {
 			return syscall.ESTALE
 		}
 	}
-	if u.pins.inputCounts[inputs.Credential]+len(inputs.Sequences) > wire.MaxCredentialInputs {
+	if u.pins.inputCounts[inputs.Credential]+weightOf(inputs) > wire.MaxCredentialInputs {
 		return syscall.EDQUOT
 	}
 	u.putInputs(request.Id, inputs)
 	return 0
+}
+
+// weightOf returns what a take counts as, against wire.MaxCredentialInputs.
+func weightOf(inputs *pb.TakeInputs) int {
+	size := 0 // The size of an encoding may differ between releases.
+	for _, guard := range inputs.GetWays().GetGuards() {
+		size += 32 + len(guard.Acl) + 8*len(guard.Sequences)
+	}
+	for _, link := range inputs.GetWays().GetLinks() {
+		size += 16 + len(link)
+	}
+	if inputs.GetWays() == nil {
+		return len(inputs.GetSequences())
+	}
+	return max(len(inputs.Sequences), 1+size/wire.InputBytes)
 }
 
 // putInputs takes nil to forget the take. It deletes the pins that nobody holds any more.
@@ -99,11 +116,18 @@ func hasExpired(inputs *pb.TakeInputs, now int64) bool {
 func (l *leader) take(ctx context.Context, request *pb.TakeRequest) (*pb.KeepReply, error) {
 	if _, known := takeDeeds[request.Action]; !known || realm.CheckSnapshotName(request.Name) != 0 {
 		return nil, wire.Refused(syscall.EINVAL)
+	} else if proto.Size(request.Ways) > wire.MaxWaysBytes {
+		return nil, wire.Refused(syscall.E2BIG)
 	}
+	l.group.View(func(pebble.Reader) {
+		if l.machine.level() < level.Five {
+			request.Ways = nil
+		}
+	})
 	return l.keepRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Take{Take: request}})
 }
 
-// input gives ESTALE if the pin is not kept for that take. The shards decide whether the caller may read it.
+// input gives ESTALE if the pin or the link is not kept for that take. The shards decide whether the caller may read a pin.
 func (l *leader) input(ctx context.Context, request *pb.InputRequest) (*pb.KeepReply, error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
@@ -114,13 +138,21 @@ func (l *leader) input(ctx context.Context, request *pb.InputRequest) (*pb.KeepR
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		inputs, reply.Snapshot, reply.Position = m.pins.inputs[request.Take], m.pins.snapshots[request.Sequence], m.totals.Position
-		caller := wire.Caller(ctx)
-		allowed = reply.Snapshot != nil && (inside(state, caller, reply.Snapshot.Dir) || staysWith(reply.Snapshot, caller.Subtrees))
+		if caller := wire.Caller(ctx); reply.Snapshot != nil {
+			allowed = staysWith(reply.Snapshot, caller.Subtrees) || !wire.HasAllAbove(reply.Snapshot) && inside(state, caller, reply.Snapshot.Dir)
+		}
 	})
+	for _, guard := range inputs.GetWays().GetGuards() {
+		if slices.Contains(guard.Sequences, request.Sequence) {
+			reply.Guards = append(reply.Guards, &pb.TakeWays_Guard{Mode: guard.Mode, Uid: guard.Uid, Gid: guard.Gid, Acl: guard.Acl})
+		}
+	}
+	hasPin := reply.Snapshot != nil && slices.Contains(inputs.GetSequences(), request.Sequence)
+	hasLink := request.Sequence == 0 && slices.ContainsFunc(inputs.GetWays().GetLinks(), func(link []byte) bool { return bytes.Equal(link, request.Link) })
 	switch {
-	case reply.Snapshot == nil || !slices.Contains(inputs.GetSequences(), request.Sequence):
+	case !hasPin && !hasLink:
 		return nil, wire.Refused(syscall.ESTALE)
-	case !allowed:
+	case hasPin && !allowed:
 		return nil, wire.Refused(syscall.EACCES)
 	case time.Since(time.Unix(0, inputs.Used)) < renewInputsAfter:
 		return reply, nil

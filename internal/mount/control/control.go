@@ -71,7 +71,7 @@ func (op operation) changes() bool {
 		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListPast, opProbe, opGivenUp, opQuotas, opQuotasBelow,
 		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether, opStopReceiving,
-		opFiles, opPinInput, opHasLosses, opTasksBelow,
+		opFiles, opPinInput, opKeepsLink, opHasLosses, opTasksBelow,
 	}, op)
 }
 
@@ -249,7 +249,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
 	case opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask:
 		err = serveTask(in, &out, dir)
-	case opFiles, opAccept, opSetProvenance, opPinInput, opChangeTake, opHasLosses, opTasksBelow:
+	case opFiles, opAccept, opSetProvenance, opPinInput, opChangeTake, opKeepsLink, opHasLosses, opTasksBelow:
 		err = serveTake(in, &out, dir)
 	case opProgress, opFetch:
 		err = d.read(folderKey{dir.UID(), in.Token}, in, &out)

@@ -162,7 +162,7 @@ func (visitor) BeginLaunch()                                            {}
 func (visitor) EndLaunch()                                              {}
 func (visitor) AnnounceTask(uint64) error                               { return syscall.ENOSYS }
 func (visitor) BeginTask([]uint64, TaskOptions) (uint64, string, error) { return 0, "", syscall.ENOSYS }
-func (visitor) Pin(uint64, uint64, []uint64) (string, error)            { return "", syscall.ENOSYS }
+func (visitor) Pin(uint64, uint64, []uint64) (Pinned, error)            { return Pinned{}, syscall.ENOSYS }
 func (visitor) NewView(uint64, string, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error               { return syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                         { return Verdict{}, syscall.ENOSYS }
@@ -177,6 +177,7 @@ func (visitor) PinInput() (uint64, error)                            { return 0,
 func (visitor) ChangeTake(client.TakeDeed, client.Take) error        { return syscall.ENOSYS }
 func (visitor) TasksBelow(string) ([]client.RunningTask, int, error) { return nil, 0, syscall.ENOSYS }
 func (visitor) UseInput(uint64, uint64) (string, error)              { return "", syscall.ENOSYS }
+func (visitor) KeepsLink(uint64, client.TakeLink) (bool, error)      { return false, syscall.ENOSYS }
 func (visitor) NoteTask(uint64) error                                { return syscall.ENOSYS }
 func (visitor) MapGroups(uint64, int) error                          { return syscall.ENOSYS }
 func (visitor) HasLosses(realm.Shard) (bool, error)                  { return false, syscall.ENOSYS }

@@ -21,6 +21,7 @@ const (
 	opSetProvenance operation = "set-provenance"
 	opPinInput      operation = "pin-input"
 	opChangeTake    operation = "change-take"
+	opKeepsLink     operation = "keeps-link"
 	opHasLosses     operation = "has-losses"
 	opTasksBelow    operation = "tasks-below"
 )
@@ -58,11 +59,12 @@ func (f File) With(p client.Provenance) Seen { return Seen{[]byte(f.Name), f.Ino
 
 // takeFields is the part of a message that only these operations use.
 type takeFields struct {
-	Limit int                  `json:",omitzero"`
-	Seen  []Seen               `json:",omitzero"`
-	Deed  client.TakeDeed      `json:",omitzero"`
-	Take  client.Take          `json:",omitzero"`
-	Tasks []client.RunningTask `json:",omitzero"`
+	IsKept bool                 `json:",omitzero"`
+	Limit  int                  `json:",omitzero"`
+	Seen   []Seen               `json:",omitzero"`
+	Deed   client.TakeDeed      `json:",omitzero"`
+	Take   client.Take          `json:",omitzero"`
+	Tasks  []client.RunningTask `json:",omitzero"`
 }
 
 // TakeHost is the part of a Directory that serves takes. The functions of this file describe it.
@@ -71,6 +73,7 @@ type TakeHost interface {
 	SetProvenance([]Seen) error
 	PinInput() (sequence uint64, _ error)
 	ChangeTake(deed client.TakeDeed, take client.Take) error
+	KeepsLink(take uint64, link client.TakeLink) (bool, error)
 	HasLosses(shard realm.Shard) (bool, error)
 	TasksBelow(name string) (some []client.RunningTask, count int, _ error)
 }
@@ -86,6 +89,12 @@ func serveTake(in message, out *message, dir Directory) (err error) {
 		return err
 	case opChangeTake:
 		return dir.ChangeTake(take.Deed, take.Take)
+	case opKeepsLink:
+		if len(take.Take.Links) != 1 {
+			return syscall.EINVAL
+		}
+		out.Take.IsKept, err = dir.KeepsLink(take.Take.ID, take.Take.Links[0])
+		return err
 	case opHasLosses:
 		out.GivenUp, err = dir.HasLosses(realm.Shard(in.From))
 		return err
@@ -212,10 +221,26 @@ func PinInput(dir *os.File) (sequence uint64, err error) {
 	return out.From, err
 }
 
-// ChangeTake is client.Client.ChangeTake, for those who may write in the shot.
+// ChangeTake is client.Client.ChangeTake, for those who may write in the shot. The Inputs must come from PinInput, or from the take that
+// it fixes. The mount finds the Guards. It leaves out the Links that are neither there now, nor kept for that take.
 func ChangeTake(shot *os.File, deed client.TakeDeed, take client.Take) error {
 	in := message{Operation: opChangeTake, Take: takeFields{Deed: deed, Take: take}}
-	return sendProved(shot, in, func(in message) error { return send(shot, in, &message{}) })
+	err := sendProved(shot, in, func(in message) error { return send(shot, in, &message{}) })
+	if errors.Is(err, ErrOtherVersion) && len(take.Links) > 0 { // That mount's cluster is at a level that keeps none.
+		take.Links = nil
+		return ChangeTake(shot, deed, take)
+	}
+	return err
+}
+
+// KeepsLink is client.Client.KeepsLink.
+func KeepsLink(shot *os.File, take uint64, link client.TakeLink) (bool, error) {
+	var out message
+	err := send(shot, message{Operation: opKeepsLink, Take: takeFields{Take: client.Take{ID: take, Links: []client.TakeLink{link}}}}, &out)
+	if errors.Is(err, ErrOtherVersion) {
+		return false, nil
+	}
+	return out.Take.IsKept, err
 }
 
 // Tasks is client.Client.TasksBelow. A file has none.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
@@ -53,6 +54,12 @@ type ViewEntry struct {
 	Here bool `json:",omitzero"`
 }
 
+// Pinned is a result of Pin.
+type Pinned struct {
+	Source string
+	Age    time.Duration // The hidden snapshot is at least so old.
+}
+
 // Verdict is what a mount knows of a task that has ended.
 type Verdict struct {
 	Refused  [][]byte `json:",omitzero"` // Some of the paths that it was refused, because they were neither pinned nor live.
@@ -94,12 +101,13 @@ func NameDigest(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // taskFields is the part of a message that only these operations use.
 type taskFields struct {
-	Live    []uint64    `json:",omitzero"`
-	Options TaskOptions `json:",omitzero"`
-	Source  string      `json:",omitzero"`
-	Backing Backing     `json:",omitzero"`
-	Entry   ViewEntry   `json:",omitzero"`
-	Verdict Verdict     `json:",omitzero"`
+	Live    []uint64      `json:",omitzero"`
+	Options TaskOptions   `json:",omitzero"`
+	Source  string        `json:",omitzero"`
+	Age     time.Duration `json:",omitzero"`
+	Backing Backing       `json:",omitzero"`
+	Entry   ViewEntry     `json:",omitzero"`
+	Verdict Verdict       `json:",omitzero"`
 }
 
 // TaskHost is the part of a Directory that serves tasks. The methods of Task describe it.
@@ -108,7 +116,7 @@ type TaskHost interface {
 	BeginLaunch()
 	EndLaunch()
 	BeginTask(live []uint64, options TaskOptions) (token uint64, gate string, err error)
-	Pin(token, sequence uint64, covered []uint64) (source string, err error)
+	Pin(token, sequence uint64, covered []uint64) (Pinned, error)
 	NewView(token uint64, at, belowTop string, backing Backing) (source string, err error)
 	AddToView(token uint64, source string, entry ViewEntry) error
 	UseInput(token, sequence uint64) (source string, err error)
@@ -131,7 +139,9 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 	case opBeginTask:
 		out.Token, out.Task.Source, err = host.BeginTask(append(in.Task.Live, in.Task.Options.Sources.Dirs...), in.Task.Options)
 	case opPin:
-		out.Task.Source, err = host.Pin(in.Token, in.From, in.Numbers)
+		var pinned Pinned
+		pinned, err = host.Pin(in.Token, in.From, in.Numbers)
+		out.Task.Source, out.Task.Age = pinned.Source, pinned.Age
 	case opUseInput:
 		out.Task.Source, err = host.UseInput(in.Token, in.From)
 	case opNoteTask:
@@ -189,17 +199,18 @@ func (t *Task) Path(mountPoint, source string) string { return path.Join(mountPo
 // Pin returns a source that shows a directory in a snapshot. The sequence 0 stands for its present state, in which
 // the covered directories do not matter (see client.Client.Pin).
 // Tasks of one user get the same source for the same snapshot, so they share what the kernel has cached of it.
-func (t *Task) Pin(dir *os.File, sequence uint64, covered ...uint64) (source string, err error) {
+func (t *Task) Pin(dir *os.File, sequence uint64, covered ...uint64) (Pinned, error) {
 	in := message{Operation: opPin, From: sequence, Numbers: covered[:min(len(covered), maxSequences)]}
 	if sequence != 0 {
 		in.Proof, _ = prove(dir, false)
 	}
 	out, err := t.call(dir, in)
-	return out.Source, err
+	return Pinned{out.Source, out.Age}, err
 }
 
 // UseInput is Pin for a pin that is kept for the task's take. It must be of that directory, or of one that had
-// the same parent, since another may have taken its name. The error is ENOENT if it is no longer kept, and EXDEV if it is of neither.
+// the same parent and name, since another may have taken its place. The error is ENOENT if it is no longer kept, EXDEV if it is
+// of neither, and EACCES if the way there was closed to the caller when the take began.
 func (t *Task) UseInput(dir *os.File, sequence uint64) (source string, err error) {
 	out, err := t.call(dir, message{Operation: opUseInput, From: sequence})
 	return out.Source, err

@@ -137,11 +137,11 @@ func openPinned(dir *os.File) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := task.Pin(dir, 0)
+	pinned, err := task.Pin(dir, 0)
 	if err != nil {
 		return nil, err
 	}
-	return openMounted(unix.AT_FDCWD, task.Path(pathOf(dir), source))
+	return openMounted(unix.AT_FDCWD, task.Path(pathOf(dir), pinned.Source))
 }
 
 func (w *Warming) visit(ctx context.Context, path string) {

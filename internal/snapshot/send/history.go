@@ -2,7 +2,6 @@ package send
 
 import (
 	"fmt"
-	"hash/fnv"
 	"os"
 	"slices"
 	"syscall"
@@ -43,17 +42,8 @@ func (l Listing) Own() (own []client.Snapshot) {
 // IsCopy reports whether a send took the snapshot. Those have odd origins, and an ordinary one has 0.
 func IsCopy(snapshot client.Snapshot) bool { return snapshot.Origin&1 != 0 }
 
-// originOf tells one directory in one snapshot from all others. Sequences and inodes are
-// unique only within a cluster, so it also takes in the time, which has nanoseconds.
-// A copy stands for its original, so changes can be sent in either direction.
-func (l Listing) originOf(snapshot client.Snapshot) uint64 {
-	if IsCopy(snapshot) && snapshot.Dir == l.dir { // An ancestor's is a copy of something else.
-		return snapshot.Origin
-	}
-	hash := fnv.New64a()
-	fmt.Fprint(hash, l.dir, snapshot.Sequence, snapshot.Created.UnixNano())
-	return hash.Sum64() | 1
-}
+// originOf tells one directory in one snapshot from all others.
+func (l Listing) originOf(snapshot client.Snapshot) uint64 { return snapshot.OriginOf(l.dir) }
 
 // History is the snapshots of both sides.
 type History struct{ Source, Destination Listing }

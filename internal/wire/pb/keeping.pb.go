@@ -342,6 +342,7 @@ type KeepReply struct {
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Schedule      *Schedule              `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Guards        []*TakeWays_Guard      `protobuf:"bytes,1560,rep,name=guards,proto3" json:"guards,omitempty"` // Those above a take's input, without their sequences.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +394,13 @@ func (x *KeepReply) GetSnapshot() *Snapshot {
 func (x *KeepReply) GetSchedule() *Schedule {
 	if x != nil {
 		return x.Schedule
+	}
+	return nil
+}
+
+func (x *KeepReply) GetGuards() []*TakeWays_Guard {
+	if x != nil {
+		return x.Guards
 	}
 	return nil
 }
@@ -1423,7 +1431,7 @@ var File_keeping_proto protoreflect.FileDescriptor
 
 const file_keeping_proto_rawDesc = "" +
 	"\n" +
-	"\rkeeping.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xac\x02\n" +
+	"\rkeeping.proto\x12\arealmfs\x1a\vshard.proto\x1a\vtakes.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xac\x02\n" +
 	"\bSchedule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -1449,11 +1457,12 @@ const file_keeping_proto_rawDesc = "" +
 	"\x04hold\x18\x03 \x01(\v2\r.realmfs.HoldR\x04hold\x12!\n" +
 	"\x04only\x18\x04 \x01(\v2\r.realmfs.HoldR\x04only\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequenceB\x06\n" +
-	"\x04what\"\x85\x01\n" +
+	"\x04what\"\xb7\x01\n" +
 	"\tKeepReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12-\n" +
-	"\bschedule\x18\x03 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"(\n" +
+	"\bschedule\x18\x03 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x120\n" +
+	"\x06guards\x18\x98\f \x03(\v2\x17.realmfs.TakeWays.GuardR\x06guards\"(\n" +
 	"\x10SchedulesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"U\n" +
 	"\x0eSchedulesReply\x12/\n" +
@@ -1580,10 +1589,11 @@ var file_keeping_proto_goTypes = []any{
 	(*SaveTimes_Window)(nil),     // 18: realmfs.SaveTimes.Window
 	(*Ticket)(nil),               // 19: realmfs.Ticket
 	(*Snapshot)(nil),             // 20: realmfs.Snapshot
-	(*Header)(nil),               // 21: realmfs.Header
-	(*Holder)(nil),               // 22: realmfs.Holder
-	(*Hold)(nil),                 // 23: realmfs.Hold
-	(*Version)(nil),              // 24: realmfs.Version
+	(*TakeWays_Guard)(nil),       // 21: realmfs.TakeWays.Guard
+	(*Header)(nil),               // 22: realmfs.Header
+	(*Holder)(nil),               // 23: realmfs.Holder
+	(*Hold)(nil),                 // 24: realmfs.Hold
+	(*Version)(nil),              // 25: realmfs.Version
 }
 var file_keeping_proto_depIdxs = []int32{
 	19, // 0: realmfs.KeepRequest.ticket:type_name -> realmfs.Ticket
@@ -1591,24 +1601,25 @@ var file_keeping_proto_depIdxs = []int32{
 	1,  // 2: realmfs.KeepRequest.add:type_name -> realmfs.Schedule
 	20, // 3: realmfs.KeepReply.snapshot:type_name -> realmfs.Snapshot
 	1,  // 4: realmfs.KeepReply.schedule:type_name -> realmfs.Schedule
-	1,  // 5: realmfs.SchedulesReply.schedules:type_name -> realmfs.Schedule
-	16, // 6: realmfs.CatalogReply.realms:type_name -> realmfs.CatalogReply.Realm
-	21, // 7: realmfs.ExclusiveRequest.header:type_name -> realmfs.Header
-	17, // 8: realmfs.ExclusiveReply.shares:type_name -> realmfs.ExclusiveReply.Share
-	18, // 9: realmfs.SaveTimes.windows:type_name -> realmfs.SaveTimes.Window
-	18, // 10: realmfs.SaveTimes.all:type_name -> realmfs.SaveTimes.Window
-	0,  // 11: realmfs.Deed.action:type_name -> realmfs.Deed.Action
-	22, // 12: realmfs.Deed.credential:type_name -> realmfs.Holder
-	12, // 13: realmfs.DeedsReply.deeds:type_name -> realmfs.Deed
-	23, // 14: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
-	23, // 15: realmfs.KeepRequest.SetHold.only:type_name -> realmfs.Hold
-	20, // 16: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
-	24, // 17: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	21, // 5: realmfs.KeepReply.guards:type_name -> realmfs.TakeWays.Guard
+	1,  // 6: realmfs.SchedulesReply.schedules:type_name -> realmfs.Schedule
+	16, // 7: realmfs.CatalogReply.realms:type_name -> realmfs.CatalogReply.Realm
+	22, // 8: realmfs.ExclusiveRequest.header:type_name -> realmfs.Header
+	17, // 9: realmfs.ExclusiveReply.shares:type_name -> realmfs.ExclusiveReply.Share
+	18, // 10: realmfs.SaveTimes.windows:type_name -> realmfs.SaveTimes.Window
+	18, // 11: realmfs.SaveTimes.all:type_name -> realmfs.SaveTimes.Window
+	0,  // 12: realmfs.Deed.action:type_name -> realmfs.Deed.Action
+	23, // 13: realmfs.Deed.credential:type_name -> realmfs.Holder
+	12, // 14: realmfs.DeedsReply.deeds:type_name -> realmfs.Deed
+	24, // 15: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
+	24, // 16: realmfs.KeepRequest.SetHold.only:type_name -> realmfs.Hold
+	20, // 17: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
+	25, // 18: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keeping_proto_init() }
@@ -1617,6 +1628,7 @@ func file_keeping_proto_init() {
 		return
 	}
 	file_shard_proto_init()
+	file_takes_proto_init()
 	file_timeline_proto_init()
 	file_types_proto_init()
 	file_keeping_proto_msgTypes[1].OneofWrappers = []any{

@@ -81,8 +81,9 @@ type TakeRequest struct {
 	Id     uint64                 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
 	Name   []byte                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	// With BEGIN: pins that the caller's credential holds, or that are kept for the take that this one fixes.
-	Inputs        []uint64 `protobuf:"varint,6,rep,packed,name=inputs,proto3" json:"inputs,omitempty"`
-	Fixes         uint64   `protobuf:"fixed64,7,opt,name=fixes,proto3" json:"fixes,omitempty"`
+	Inputs        []uint64  `protobuf:"varint,6,rep,packed,name=inputs,proto3" json:"inputs,omitempty"`
+	Fixes         uint64    `protobuf:"fixed64,7,opt,name=fixes,proto3" json:"fixes,omitempty"`
+	Ways          *TakeWays `protobuf:"bytes,1560,opt,name=ways,proto3" json:"ways,omitempty"` // With BEGIN, from level 5 on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +167,66 @@ func (x *TakeRequest) GetFixes() uint64 {
 	return 0
 }
 
+func (x *TakeRequest) GetWays() *TakeWays {
+	if x != nil {
+		return x.Ways
+	}
+	return nil
+}
+
+// TakeWays is what a mount has found on the ways to a take's inputs. The declaration is a user's file, and cannot vouch for that.
+type TakeWays struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Guards        []*TakeWays_Guard      `protobuf:"bytes,1,rep,name=guards,proto3" json:"guards,omitempty"`
+	Links         [][]byte               `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"` // A digest of each symbolic link's directory, name and target.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeWays) Reset() {
+	*x = TakeWays{}
+	mi := &file_takes_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeWays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeWays) ProtoMessage() {}
+
+func (x *TakeWays) ProtoReflect() protoreflect.Message {
+	mi := &file_takes_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeWays.ProtoReflect.Descriptor instead.
+func (*TakeWays) Descriptor() ([]byte, []int) {
+	return file_takes_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TakeWays) GetGuards() []*TakeWays_Guard {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+func (x *TakeWays) GetLinks() [][]byte {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // TakeInputs keeps some pins until wire.InputsKept after they were last used.
 type TakeInputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -173,13 +234,14 @@ type TakeInputs struct {
 	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"` // Ascending. Some may have been broken since.
 	Credential    uint64                 `protobuf:"varint,3,opt,name=credential,proto3" json:"credential,omitempty"`
 	Used          int64                  `protobuf:"varint,4,opt,name=used,proto3" json:"used,omitempty"`
+	Ways          *TakeWays              `protobuf:"bytes,1560,opt,name=ways,proto3" json:"ways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeInputs) Reset() {
 	*x = TakeInputs{}
-	mi := &file_takes_proto_msgTypes[1]
+	mi := &file_takes_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +253,7 @@ func (x *TakeInputs) String() string {
 func (*TakeInputs) ProtoMessage() {}
 
 func (x *TakeInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[1]
+	mi := &file_takes_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +266,7 @@ func (x *TakeInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInputs.ProtoReflect.Descriptor instead.
 func (*TakeInputs) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{1}
+	return file_takes_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TakeInputs) GetDir() uint64 {
@@ -235,17 +297,25 @@ func (x *TakeInputs) GetUsed() int64 {
 	return 0
 }
 
+func (x *TakeInputs) GetWays() *TakeWays {
+	if x != nil {
+		return x.Ways
+	}
+	return nil
+}
+
 type InputRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Take          uint64                 `protobuf:"fixed64,1,opt,name=take,proto3" json:"take,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Link          []byte                 `protobuf:"bytes,1560,opt,name=link,proto3" json:"link,omitempty"` // From level 5 on, in place of a sequence: asks whether the take's ways have this.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_takes_proto_msgTypes[2]
+	mi := &file_takes_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +327,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[2]
+	mi := &file_takes_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +340,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{2}
+	return file_takes_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InputRequest) GetTake() uint64 {
@@ -285,6 +355,13 @@ func (x *InputRequest) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *InputRequest) GetLink() []byte {
+	if x != nil {
+		return x.Link
+	}
+	return nil
 }
 
 // RunningTask is a run of 'realmfs pin', as its mount tells.
@@ -302,7 +379,7 @@ type RunningTask struct {
 
 func (x *RunningTask) Reset() {
 	*x = RunningTask{}
-	mi := &file_takes_proto_msgTypes[3]
+	mi := &file_takes_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +391,7 @@ func (x *RunningTask) String() string {
 func (*RunningTask) ProtoMessage() {}
 
 func (x *RunningTask) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[3]
+	mi := &file_takes_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +404,7 @@ func (x *RunningTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningTask.ProtoReflect.Descriptor instead.
 func (*RunningTask) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{3}
+	return file_takes_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RunningTask) GetId() uint64 {
@@ -385,7 +462,7 @@ type NoteTaskRequest struct {
 
 func (x *NoteTaskRequest) Reset() {
 	*x = NoteTaskRequest{}
-	mi := &file_takes_proto_msgTypes[4]
+	mi := &file_takes_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +474,7 @@ func (x *NoteTaskRequest) String() string {
 func (*NoteTaskRequest) ProtoMessage() {}
 
 func (x *NoteTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[4]
+	mi := &file_takes_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +487,7 @@ func (x *NoteTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteTaskRequest.ProtoReflect.Descriptor instead.
 func (*NoteTaskRequest) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{4}
+	return file_takes_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NoteTaskRequest) GetTicket() *Ticket {
@@ -459,7 +536,7 @@ type NoteTaskReply struct {
 
 func (x *NoteTaskReply) Reset() {
 	*x = NoteTaskReply{}
-	mi := &file_takes_proto_msgTypes[5]
+	mi := &file_takes_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +548,7 @@ func (x *NoteTaskReply) String() string {
 func (*NoteTaskReply) ProtoMessage() {}
 
 func (x *NoteTaskReply) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[5]
+	mi := &file_takes_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +561,7 @@ func (x *NoteTaskReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteTaskReply.ProtoReflect.Descriptor instead.
 func (*NoteTaskReply) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{5}
+	return file_takes_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NoteTaskReply) GetPosition() uint64 {
@@ -517,7 +594,7 @@ type TasksRequest struct {
 
 func (x *TasksRequest) Reset() {
 	*x = TasksRequest{}
-	mi := &file_takes_proto_msgTypes[6]
+	mi := &file_takes_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +606,7 @@ func (x *TasksRequest) String() string {
 func (*TasksRequest) ProtoMessage() {}
 
 func (x *TasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[6]
+	mi := &file_takes_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +619,7 @@ func (x *TasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TasksRequest.ProtoReflect.Descriptor instead.
 func (*TasksRequest) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{6}
+	return file_takes_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TasksRequest) GetDir() uint64 {
@@ -562,7 +639,7 @@ type TasksReply struct {
 
 func (x *TasksReply) Reset() {
 	*x = TasksReply{}
-	mi := &file_takes_proto_msgTypes[7]
+	mi := &file_takes_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +651,7 @@ func (x *TasksReply) String() string {
 func (*TasksReply) ProtoMessage() {}
 
 func (x *TasksReply) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[7]
+	mi := &file_takes_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +664,7 @@ func (x *TasksReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TasksReply.ProtoReflect.Descriptor instead.
 func (*TasksReply) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{7}
+	return file_takes_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TasksReply) GetTasks() []*RunningTask {
@@ -604,6 +681,83 @@ func (x *TasksReply) GetCount() uint32 {
 	return 0
 }
 
+// Guard is the permissions of a directory above some inputs, which kept somebody out.
+type TakeWays_Guard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mode          uint32                 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`
+	Acl           []byte                 `protobuf:"bytes,4,opt,name=acl,proto3" json:"acl,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeWays_Guard) Reset() {
+	*x = TakeWays_Guard{}
+	mi := &file_takes_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeWays_Guard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeWays_Guard) ProtoMessage() {}
+
+func (x *TakeWays_Guard) ProtoReflect() protoreflect.Message {
+	mi := &file_takes_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeWays_Guard.ProtoReflect.Descriptor instead.
+func (*TakeWays_Guard) Descriptor() ([]byte, []int) {
+	return file_takes_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *TakeWays_Guard) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *TakeWays_Guard) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *TakeWays_Guard) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *TakeWays_Guard) GetAcl() []byte {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *TakeWays_Guard) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // DirPlace is where the task has had a directory.
 type NoteTaskRequest_DirPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -615,7 +769,7 @@ type NoteTaskRequest_DirPlace struct {
 
 func (x *NoteTaskRequest_DirPlace) Reset() {
 	*x = NoteTaskRequest_DirPlace{}
-	mi := &file_takes_proto_msgTypes[8]
+	mi := &file_takes_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +781,7 @@ func (x *NoteTaskRequest_DirPlace) String() string {
 func (*NoteTaskRequest_DirPlace) ProtoMessage() {}
 
 func (x *NoteTaskRequest_DirPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_takes_proto_msgTypes[8]
+	mi := &file_takes_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +794,7 @@ func (x *NoteTaskRequest_DirPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteTaskRequest_DirPlace.ProtoReflect.Descriptor instead.
 func (*NoteTaskRequest_DirPlace) Descriptor() ([]byte, []int) {
-	return file_takes_proto_rawDescGZIP(), []int{4, 0}
+	return file_takes_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *NoteTaskRequest_DirPlace) GetDir() uint64 {
@@ -661,7 +815,7 @@ var File_takes_proto protoreflect.FileDescriptor
 
 const file_takes_proto_rawDesc = "" +
 	"\n" +
-	"\vtakes.proto\x12\arealmfs\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x84\x02\n" +
+	"\vtakes.proto\x12\arealmfs\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xac\x02\n" +
 	"\vTakeRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x123\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1b.realmfs.TakeRequest.ActionR\x06action\x12\x10\n" +
@@ -669,12 +823,22 @@ const file_takes_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\fR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x06 \x03(\x04R\x06inputs\x12\x14\n" +
-	"\x05fixes\x18\a \x01(\x06R\x05fixes\"3\n" +
+	"\x05fixes\x18\a \x01(\x06R\x05fixes\x12&\n" +
+	"\x04ways\x18\x98\f \x01(\v2\x11.realmfs.TakeWaysR\x04ways\"3\n" +
 	"\x06Action\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
 	"\x06CANCEL\x10\x01\x12\x12\n" +
-	"\x0eACCEPT_BY_HAND\x10\x02\"p\n" +
+	"\x0eACCEPT_BY_HAND\x10\x02\"\xc2\x01\n" +
+	"\bTakeWays\x12/\n" +
+	"\x06guards\x18\x01 \x03(\v2\x17.realmfs.TakeWays.GuardR\x06guards\x12\x14\n" +
+	"\x05links\x18\x02 \x03(\fR\x05links\x1ao\n" +
+	"\x05Guard\x12\x12\n" +
+	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x10\n" +
+	"\x03acl\x18\x04 \x01(\fR\x03acl\x12\x1c\n" +
+	"\tsequences\x18\x05 \x03(\x04R\tsequences\"\x98\x01\n" +
 	"\n" +
 	"TakeInputs\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x1c\n" +
@@ -682,10 +846,12 @@ const file_takes_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x03 \x01(\x04R\n" +
 	"credential\x12\x12\n" +
-	"\x04used\x18\x04 \x01(\x03R\x04used\">\n" +
+	"\x04used\x18\x04 \x01(\x03R\x04used\x12&\n" +
+	"\x04ways\x18\x98\f \x01(\v2\x11.realmfs.TakeWaysR\x04ways\"S\n" +
 	"\fInputRequest\x12\x12\n" +
 	"\x04take\x18\x01 \x01(\x06R\x04take\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8b\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x13\n" +
+	"\x04link\x18\x98\f \x01(\fR\x04link\"\x8b\x01\n" +
 	"\vRunningTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04dirs\x18\x02 \x03(\x04R\x04dirs\x12\x18\n" +
@@ -727,34 +893,39 @@ func file_takes_proto_rawDescGZIP() []byte {
 }
 
 var file_takes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_takes_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_takes_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_takes_proto_goTypes = []any{
 	(TakeRequest_Action)(0),          // 0: realmfs.TakeRequest.Action
 	(*TakeRequest)(nil),              // 1: realmfs.TakeRequest
-	(*TakeInputs)(nil),               // 2: realmfs.TakeInputs
-	(*InputRequest)(nil),             // 3: realmfs.InputRequest
-	(*RunningTask)(nil),              // 4: realmfs.RunningTask
-	(*NoteTaskRequest)(nil),          // 5: realmfs.NoteTaskRequest
-	(*NoteTaskReply)(nil),            // 6: realmfs.NoteTaskReply
-	(*TasksRequest)(nil),             // 7: realmfs.TasksRequest
-	(*TasksReply)(nil),               // 8: realmfs.TasksReply
-	(*NoteTaskRequest_DirPlace)(nil), // 9: realmfs.NoteTaskRequest.DirPlace
-	(*Ticket)(nil),                   // 10: realmfs.Ticket
-	(*Place)(nil),                    // 11: realmfs.Place
+	(*TakeWays)(nil),                 // 2: realmfs.TakeWays
+	(*TakeInputs)(nil),               // 3: realmfs.TakeInputs
+	(*InputRequest)(nil),             // 4: realmfs.InputRequest
+	(*RunningTask)(nil),              // 5: realmfs.RunningTask
+	(*NoteTaskRequest)(nil),          // 6: realmfs.NoteTaskRequest
+	(*NoteTaskReply)(nil),            // 7: realmfs.NoteTaskReply
+	(*TasksRequest)(nil),             // 8: realmfs.TasksRequest
+	(*TasksReply)(nil),               // 9: realmfs.TasksReply
+	(*TakeWays_Guard)(nil),           // 10: realmfs.TakeWays.Guard
+	(*NoteTaskRequest_DirPlace)(nil), // 11: realmfs.NoteTaskRequest.DirPlace
+	(*Ticket)(nil),                   // 12: realmfs.Ticket
+	(*Place)(nil),                    // 13: realmfs.Place
 }
 var file_takes_proto_depIdxs = []int32{
-	10, // 0: realmfs.TakeRequest.ticket:type_name -> realmfs.Ticket
+	12, // 0: realmfs.TakeRequest.ticket:type_name -> realmfs.Ticket
 	0,  // 1: realmfs.TakeRequest.action:type_name -> realmfs.TakeRequest.Action
-	10, // 2: realmfs.NoteTaskRequest.ticket:type_name -> realmfs.Ticket
-	4,  // 3: realmfs.NoteTaskRequest.task:type_name -> realmfs.RunningTask
-	9,  // 4: realmfs.NoteTaskRequest.places:type_name -> realmfs.NoteTaskRequest.DirPlace
-	4,  // 5: realmfs.TasksReply.tasks:type_name -> realmfs.RunningTask
-	11, // 6: realmfs.NoteTaskRequest.DirPlace.place:type_name -> realmfs.Place
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	2,  // 2: realmfs.TakeRequest.ways:type_name -> realmfs.TakeWays
+	10, // 3: realmfs.TakeWays.guards:type_name -> realmfs.TakeWays.Guard
+	2,  // 4: realmfs.TakeInputs.ways:type_name -> realmfs.TakeWays
+	12, // 5: realmfs.NoteTaskRequest.ticket:type_name -> realmfs.Ticket
+	5,  // 6: realmfs.NoteTaskRequest.task:type_name -> realmfs.RunningTask
+	11, // 7: realmfs.NoteTaskRequest.places:type_name -> realmfs.NoteTaskRequest.DirPlace
+	5,  // 8: realmfs.TasksReply.tasks:type_name -> realmfs.RunningTask
+	13, // 9: realmfs.NoteTaskRequest.DirPlace.place:type_name -> realmfs.Place
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_takes_proto_init() }
@@ -770,7 +941,7 @@ func file_takes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_takes_proto_rawDesc), len(file_takes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,3 +28,16 @@ exits 2 read-only realmfs take cancel "$reader" t1
 exits 2 read-only realmfs take begin "$reader" t2 --frames 1 --output 'render/b.#.png'
 is 'begin-take submitter, create worker, begin-take worker, cancel-take worker, ' \
   jq -j '.[] | .action, " ", .credential, ", "' <(realmfs audit --dir "$CLUSTER" --json)
+
+# A shot that is handed to a vendor does not bring its takes' pins.
+studio=$(dirname "$admin")
+mkdir -p "$studio/home/shot/scene" "$studio/outsourced"
+echo confidential >"$studio/home/shot/scene/contract"
+realmfs take begin "$studio/home/shot" t1 --frames 1 --input "$studio/home/shot/scene" --output 'render/b.#'
+rm "$studio/home/shot/scene/contract"
+mv "$studio/home/shot" "$studio/outsourced/"
+node vendor --dir "$CLUSTER" --subtree "/${A##*/}/outsourced"
+handed=$T/vendor/${A##*/}/outsourced/shot
+exits 125 'could not reach it' realmfs pin --take "$handed@t1" -- cat "$handed/scene/contract"
+realmfs take begin "$handed" t2 --frames 1 --input "$handed/scene" --output 'render/b.#'
+realmfs pin --take "$handed@t2" -- ls "$handed/scene"
