@@ -40,6 +40,14 @@ func (c *Client) Exists(ctx context.Context, node Node) bool {
 // ESTALE may also mean that a node is outside them at present.
 func (c *Client) HasSubtrees() bool { return c.sockets != nil && c.sockets.HasSubtrees() }
 
+// Subtrees returns their tops. The caller must not change the result.
+func (c *Client) Subtrees() []realm.Ino {
+	if !c.HasSubtrees() {
+		return nil
+	}
+	return c.sockets.Subtrees()
+}
+
 // checkLookup returns why there can be nothing at a place, or nil.
 func checkLookup(at Place) error {
 	switch errno := realm.CheckName([]byte(at.Name)); {

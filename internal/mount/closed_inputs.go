@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
@@ -42,33 +43,56 @@ func (r *request) noteIfClosed(n *node, attr client.Attr) {
 	if attr.Access().AllowsAll(neededFor(attr)) {
 		return
 	}
-	if t := r.strictTask(); t != nil && r.isKeptOut(attr) {
-		r.noteClosed(t, n)
+	if strict := r.strictTasks(); len(strict) > 0 && r.isKeptOut(attr) {
+		r.noteClosed(strict, n)
 	}
 }
 
-// noteClosed takes nil for no task.
-func (r *request) noteClosed(t *task, n *node) {
-	if t == nil {
+// noteIfWayClosed is noteIfClosed for a made-up directory, which has the permissions of a real one and is only there to be passed.
+func (r *request) noteIfWayClosed() {
+	told := r.toldAccess(r.node)
+	if r.node.view == nil || r.node.isGate() || told.AllowsAll(fuse.X_OK) {
 		return
 	}
-	name := append(r.table.NamesUpFrom(n), "")[0]
-	if n.view != nil {
-		name = n.view.path
-	} else if above := r.table.Parent(n); above != nil && above.view != nil && above.view.task == nil { // That is a gate.
-		name = "a pinned directory"
+	attr := attrWith(told)
+	if strict := r.strictTasks(); len(strict) > 0 && !r.may(attr, fuse.X_OK) && !r.overrides(attr) {
+		r.noteClosed(strict, r.node)
 	}
+}
+
+func attrWith(access acl.File) client.Attr {
+	return client.Attr{Mode: access.Mode, UID: access.UID, GID: access.GID, ACL: access.List}
+}
+
+func (r *request) noteClosed(strict []*task, n *node) {
+	name := r.nameFor(n)
 	r.tasks.mu.Lock()
 	defer r.tasks.mu.Unlock()
-	t.closed = cmp.Or(t.closed, name, "a file")
-	t.spoil()
+	for _, t := range strict {
+		t.closed = cmp.Or(t.closed, name)
+		t.spoil()
+	}
+}
+
+// nameFor returns what a task's verdict calls a node.
+func (r *request) nameFor(n *node) string {
+	if n.view != nil && n.view.path != "" {
+		return n.view.path
+	} else if above := r.table.Parent(n); above != nil && above.isGate() {
+		return "a pinned directory"
+	}
+	return cmp.Or(append(r.table.NamesUpFrom(n), "")[0], "a file")
+}
+
+// overrides reports whether the caller may read a file whatever its permissions.
+func (r *request) overrides(attr client.Attr) bool {
+	return r.isCapable(1<<unix.CAP_DAC_OVERRIDE, attr.UID, attr.GID) || r.isCapable(1<<unix.CAP_DAC_READ_SEARCH, attr.UID, attr.GID)
 }
 
 // isKeptOut errs towards true, since a request does not show whether its call ends at a directory or goes through it.
 func (r *request) isKeptOut(attr client.Attr) bool {
-	overrides := func(capability uint) bool { return r.isCapable(1<<capability, attr.UID, attr.GID) }
 	switch {
-	case r.may(attr, neededFor(attr)), overrides(unix.CAP_DAC_OVERRIDE), overrides(unix.CAP_DAC_READ_SEARCH):
+	case r.may(attr, neededFor(attr)), r.overrides(attr):
 		return false
 	case attr.IsDir() && !r.may(attr, fuse.X_OK):
 		return true
@@ -79,24 +103,4 @@ func (r *request) isKeptOut(attr client.Attr) bool {
 	}
 	// The call of a worker of io_uring is never seen, but none can run a program.
 	return neededFor(attr)&fuse.X_OK != 0 && !r.may(attr, fuse.X_OK) && call.MayAskToRun() && !caller.IsRingWorker(r.caller.Pid)
-}
-
-// strictTask returns a strict one of the caller's task and those that it runs in, or nil.
-func (r *request) strictTask() *task {
-	all := r.tasks
-	t, _ := r.callersTask()
-	if t == nil {
-		return nil
-	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if t.top.Path != "" {
-		return t
-	}
-	for _, outer := range all.byHandle {
-		if outer.top.Path != "" && slices.Contains(t.origin.Tasks, outer.Task) {
-			return outer
-		}
-	}
-	return nil
 }

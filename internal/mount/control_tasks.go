@@ -28,14 +28,17 @@ func (r controlled) Unwatch() {
 func (r controlled) newTask(live []uint64) *task {
 	var random [8]byte
 	rand.Read(random[:])
-	return &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
+	t := &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
+	t.plan.Store(&control.Plan{})
+	return t
 }
 
 func (r controlled) BeginTask(live []uint64, options control.TaskOptions) (token uint64, gate string, _ error) {
 	t := r.newTask(live)
 	t.Take, t.stepSources, t.label = options.Take, options.Sources, wire.ShortLabel(options.Label)
+	t.plan.Store(control.PlanOf(t.Take.Take, t.stepSources))
 	if len(options.MountPoint) > 0 {
-		t.top = r.findTop(string(options.MountPoint), string(options.BelowTop))
+		t.top.Path = string(options.MountPoint)
 	} else if isOfTake(r.origin) {
 		t.top.Path = "/" // A take's task is strict throughout.
 	}
@@ -157,6 +160,7 @@ func (r controlled) NewView(token uint64, at, belowTop string, backing control.B
 		switch top.isBacked = backing.Live || found; {
 		case backing.Live && found:
 			t.inner.addWay(at, way, false)
+			t.inner.addNamed(at)
 		case backing.Live:
 			if t.leader != nil {
 				name += control.Coverable
@@ -250,6 +254,8 @@ func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 			verdict.Failure = fmt.Sprintf("the task is strict, and was refused %q, which exists", t.missed)
 		case t.closed != "":
 			verdict.Failure = fmt.Sprintf("the task is strict, and its user may not read %q, or may not run it", t.closed)
+		case t.fault != "":
+			verdict.Failure = t.fault
 		}
 		verdict.Withheld = []byte(t.withheld)
 		t.Spoil() // Its take does not answer for the processes that it has left behind.

@@ -54,8 +54,10 @@ type State struct {
 
 // Version implements handover.State.
 func (s *State) Version() uint32 {
-	isNew := func(t taskState) bool { return t.Top.Path != "" || len(t.InnerPaths) > 0 } // A strict task has a Top, as has each of a take.
-	if slices.ContainsFunc(s.Tasks, isNew) {
+	isNew := func(t taskState) bool { return t.Top.Path != "" || len(t.InnerPaths) > 0 }                         // A strict task has a Top, as has each of a take.
+	if slices.ContainsFunc(s.Tasks, func(t taskState) bool { return t.Fault != "" || len(t.Rework.Read) > 0 }) { // An older program would let it succeed.
+		return 4
+	} else if slices.ContainsFunc(s.Tasks, isNew) {
 		return 3
 	}
 	return 2

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 
@@ -26,6 +27,11 @@ type taskState struct {
 	StepSources                   control.StepSources
 	ForeignSource, Label          string
 	Withheld, Closed              string
+	Fault                         string
+	Plan                          *control.Plan
+	PlanText                      []byte
+	Rework                        rework
+	InnerNamed                    []string
 	TakenOut                      []uint64
 	ChangedBelow                  []client.Node
 	InnerPaths                    map[string]bool
@@ -77,9 +83,9 @@ func (s saver) saveTask(t *task) int {
 		Task: s.frozen.SaveTask(t.Task), Origin: s.frozen.SaveOrigin(t.origin), UID: t.uid, Token: t.token, Losses: t.losses, Live: t.live,
 		Sources: map[string]sourceState{}, Entries: t.entries, Refused: t.refused, RolledBack: t.rolledBack, Bereft: t.bereft, Displaced: t.displaced,
 		Top: t.top, Missed: t.missed, Since: t.since, Overtaken: t.overtaken, StepSources: t.stepSources, ForeignSource: t.foreignSource, Label: t.label,
-		TakenOut: t.takenOut, Withheld: t.withheld, Closed: t.closed,
+		TakenOut: t.takenOut, Withheld: t.withheld, Closed: t.closed, Fault: t.fault, Plan: t.plan.Load(), PlanText: t.planText, Rework: t.rework,
 	}
-	saved.InnerPaths, saved.InnerDirs = t.inner.paths, t.inner.dirs
+	saved.InnerPaths, saved.InnerDirs, saved.InnerNamed = t.inner.paths, t.inner.dirs, t.inner.named
 	for name, source := range t.sources {
 		saved.Sources[name] = sourceState{source.attr, s.saveView(source.view), source.gates}
 	}
@@ -150,8 +156,9 @@ func (r restorer) restoreTask(t *task, saved taskState) {
 		Task: r.restored.Tasks[saved.Task], origin: r.restored.Origin(saved.Origin), uid: saved.UID, token: saved.Token, losses: saved.Losses, live: saved.Live,
 		sources: map[string]offer{}, entries: saved.Entries, refused: saved.Refused, rolledBack: saved.RolledBack, bereft: saved.Bereft, displaced: saved.Displaced,
 		top: saved.Top, missed: saved.Missed, since: saved.Since, overtaken: saved.Overtaken, stepSources: saved.StepSources, foreignSource: saved.ForeignSource, label: saved.Label,
-		takenOut: saved.TakenOut, withheld: saved.Withheld, closed: saved.Closed,
+		takenOut: saved.TakenOut, withheld: saved.Withheld, closed: saved.Closed, fault: saved.Fault, planText: saved.PlanText, rework: saved.Rework,
 	}
+	t.plan.Store(cmp.Or(saved.Plan, control.PlanOf(t.Take.Take, t.stepSources)))
 	for name, s := range saved.Sources {
 		t.sources[name] = offer{source{s.Attr, r.viewByNumber[s.View]}, s.Gates}
 	}
@@ -161,6 +168,7 @@ func (r restorer) restoreTask(t *task, saved taskState) {
 	t.inner.locked(func() {
 		maps.Copy(t.inner.paths, saved.InnerPaths)
 		maps.Copy(t.inner.dirs, saved.InnerDirs)
+		t.inner.named = saved.InnerNamed
 	})
 	if len(saved.InnerDirs) == 0 {
 		t.deriveInnerDirs()

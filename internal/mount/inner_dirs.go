@@ -19,6 +19,7 @@ const maxInnerDirs = 4 * maxViewEntries
 type innerDirs struct {
 	mu    sync.Mutex
 	paths map[string]bool
+	named []string // Those of the paths that the task has named as live.
 	dirs  map[client.Node]innerDir
 }
 
@@ -43,6 +44,20 @@ func (d *innerDirs) addTop(top client.Node, at string) {
 }
 
 func (d *innerDirs) addPath(at string) { d.locked(func() { d.paths[at] = true }) }
+
+func (d *innerDirs) addNamed(at string) { d.locked(func() { d.named = append(d.named, at) }) }
+
+// atNamedPaths returns the inodes that the task has had at the inner paths which it has named.
+func (d *innerDirs) atNamedPaths() (inos []uint64) {
+	d.locked(func() {
+		for id, dir := range d.dirs {
+			if slices.Contains(d.named, dir.Path) {
+				inos = append(inos, id.Ino)
+			}
+		}
+	})
+	return inos
+}
 
 // addWay takes a named directory's path, and a result of wayAlong for that.
 func (d *innerDirs) addWay(at string, way []wayStep, isChanged bool) {
@@ -121,6 +136,7 @@ func (r *request) markChanged(t *task, above []*node, changed *node) {
 func (r *request) noteMadeDir(dir client.Node, at place) {
 	for _, t := range r.changingTasks(r.table.WithAllAbove(at.Dir)) {
 		t.inner.locked(func() { t.enterLocked(dir, at.ByID(), false) })
+		r.announceIfNamed(t, dir)
 	}
 }
 
@@ -135,6 +151,7 @@ func (r *request) noteMovedDir(moved *dentry, to place) {
 		t.inner.locked(func() { t.inner.forgetLocked(dir) })
 		if to.Dir != nil {
 			r.enterTree(t, dir, to.ByID())
+			r.announceIfNamed(t, dir)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -49,7 +50,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	}
 	at := place{Dir: r.node, Name: name}
 	r.node = f.table.Node(in.Oldnodeid)
-	if err := r.noteTakenOut(r.node, at.Dir); err != nil {
+	if err := cmp.Or(r.checkRework(r.node, at), r.noteTakenOut(r.node, at.Dir)); err != nil {
 		return r.status(err)
 	}
 	attr, err := f.client.Link(r.ctx, r.node.ID, at.ByID())
@@ -138,6 +139,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
 	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) || r.waitsUnlocked {
 		return r.stale()
+	}
+	if err := r.checkRework(f.nodeAt(in.NodeId, oldName), to); err != nil {
+		return r.status(err)
 	}
 	if to.Dir != from.Dir {
 		r.noteChangeOf(to.Dir)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type ancestry struct {
 	mu      sync.Mutex
 	leaders map[uint32]*task // By the process id of 'realmfs pin'.
 	recent  map[uint32]*task // By thread.
+	changes uint64           // Counts those of leaders.
 	since   time.Time        // When recent was emptied.
 }
 
@@ -41,7 +43,12 @@ func (a *ancestry) add(t *task) {
 	if a.leaders == nil {
 		a.leaders = map[uint32]*task{}
 	}
-	a.leaders[t.leader.ID] = t
+	// A process begins a task at each mount point, and each runs in those before it.
+	if known := a.leaders[t.leader.ID]; known == nil || !slices.Contains(known.origin.Tasks, t.Task) {
+		a.leaders[t.leader.ID] = t
+	}
+	a.changes++
+	clear(a.recent)
 	a.count.Store(int32(len(a.leaders)))
 }
 
@@ -51,16 +58,24 @@ func (a *ancestry) remove(t *task) {
 	if a.leaders[t.leader.ID] == t {
 		delete(a.leaders, t.leader.ID)
 	}
+	a.changes++
 	clear(a.recent)
 	a.count.Store(int32(len(a.leaders)))
+}
+
+// mayHaveCallers is false while no process can be a task's.
+func (all *tasks) mayHaveCallers() bool {
+	return all.ancestry.count.Load() > 0 || all.covered.count.Load() > 0
 }
 
 // callersTask returns the innermost task of the caller, or nil. It reports false if it cannot tell.
 func (r *request) callersTask() (t *task, known bool) {
 	a, thread := &r.tasks.ancestry, r.caller.Pid
-	if a.count.Load() == 0 && r.tasks.covered.count.Load() == 0 {
+	if !r.tasks.mayHaveCallers() {
 		return nil, true
-	} else if t, known = a.remembered(thread); known {
+	}
+	t, known, changes := a.remembered(thread)
+	if known {
 		return t, true
 	}
 	// Whoever reads about a process as it exits may be left to unmap its memory, and so wait for this mount.
@@ -74,20 +89,20 @@ func (r *request) callersTask() (t *task, known bool) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if known {
+	if known && changes == a.changes {
 		a.recent[thread] = t
 	}
 	return t, known
 }
 
-func (a *ancestry) remembered(thread uint32) (t *task, known bool) {
+func (a *ancestry) remembered(thread uint32) (t *task, known bool, changes uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if time.Since(a.since) > ancestryLife {
 		a.recent, a.since = map[uint32]*task{}, time.Now()
 	}
 	t, known = a.recent[thread]
-	return t, known
+	return t, known, a.changes
 }
 
 func (a *ancestry) ledBy(process uint32) *task {
@@ -109,6 +124,9 @@ func (r *request) attribute(handle uint64) {
 	r.ctx = client.WithOrigin(r.ctx, origin)
 	if r.caller.Pid != 0 {
 		r.ctx = client.WrittenBy(r.ctx, r.caller.Uid)
+	}
+	if r.op == opWrite {
+		r.noteInheritedWrite(handle)
 	}
 }
 

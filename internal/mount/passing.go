@@ -74,7 +74,7 @@ func (r *request) onlyPasses(dir *node, attr client.Attr) bool {
 	call := w.presentCall(r)
 	hasOldTimes := r.needsWalk() && w.walk.SkipsTimes
 	return call.KeepsNoDirectoryUnseen() && (!hasOldTimes || !call.IsStat()) &&
-		(attr.Access().AllowsAll(neededFor(attr)) || r.strictTask() == nil)
+		(attr.Access().AllowsAll(neededFor(attr)) || len(r.strictTasks()) == 0)
 }
 
 // holdFound precedes every other answer to a lookup that may give a directory.

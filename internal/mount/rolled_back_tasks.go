@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ const notePatience = time.Second
 func (r *request) noteTask(ctx context.Context, t *task, ended bool, steps ...wayStep) (areTrue bool, _ error) {
 	running := client.RunningTask{ID: t.token, UID: t.uid, Label: t.label}
 	running.Dirs = slices.DeleteFunc(slices.Clone(t.live), func(ino uint64) bool { return !realm.Ino(ino).IsDir() })
+	running.Dirs = slices.Compact(slices.Sorted(slices.Values(append(running.Dirs, t.inner.atNamedPaths()...))))
 	if t.leader != nil {
 		running.Process = t.leader.ID
 	}
@@ -40,6 +42,40 @@ func (r *request) noteTask(ctx context.Context, t *task, ended bool, steps ...wa
 		t.Bar()
 	}
 	return news.InPlace, err
+}
+
+// announceIfNamed lets a rollback name a task that has just put a directory in the place of one of its live ones.
+func (r *request) announceIfNamed(t *task, dir client.Node) {
+	if slices.Contains(t.inner.atNamedPaths(), dir.Ino) {
+		ctx, cancel := context.WithTimeout(r.ctx, notePatience)
+		defer cancel()
+		_, _ = r.noteTask(ctx, t, false) // It is repeated.
+	}
+}
+
+// noteInheritedWrite follows attribute for a write. No open has told a task of a file that it has inherited.
+func (r *request) noteInheritedWrite(handle uint64) {
+	opened, isOpen := r.audiences.Load(handle)
+	if !isOpen || !r.tasks.mayHaveCallers() {
+		return
+	} else if r.caller.Pid != 0 {
+		opener := cmp.Or(opened.(*audience).opener, outsider)
+		if slices.ContainsFunc(r.origin.Tasks, func(t *client.Task) bool { return !slices.Contains(opener.Tasks, t) }) {
+			r.noteChangeBelow()
+		}
+		return
+	}
+	var heirs []*task // Any of them may have stored through a mapping.
+	r.tasks.mu.Lock()
+	for _, t := range r.tasks.byHandle {
+		if slices.Contains(t.live, r.node.ID.Ino) {
+			heirs = append(heirs, t)
+		}
+	}
+	r.tasks.mu.Unlock()
+	for _, t := range heirs {
+		r.noteChangeBy(t, r.table.WithAllAbove(r.node))
+	}
 }
 
 // reachBackTo makes the rollbacks after a position of the timeline count for a task, unless that is 0. It needs the lock of tasks.

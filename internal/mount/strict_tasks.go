@@ -2,54 +2,55 @@ package mount
 
 import (
 	"cmp"
+	"fmt"
 	"path"
 	"slices"
-	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// A renderer that is refused a texture goes on without it. So a strict task fails if it was refused
-// a path that exists, and its take does not answer for what it writes from then on.
+// A renderer that is refused a texture goes on without it. So a strict task fails if a call does (failed_calls.go), and its
+// take does not answer for what it writes from then on. This file has the cases that an answer's error alone does not show.
 
-// mountTop is the top of the mount, as a strict task has it. Dir is zero if that is unknown.
-type mountTop struct {
-	Path string
-	Dir  client.Node
-}
+// mountTop is the top of the mount, as a strict task has it.
+type mountTop struct{ Path string }
 
-// findTop takes the path by which the kernel has just reached the request's directory, in two parts.
-func (r *request) findTop(mountPoint, belowTop string) mountTop {
-	depth := len(namesIn(belowTop))
-	switch way := r.wayAlong(belowTop); {
-	case depth == 0 && !r.node.ID.ReadOnly():
-		return mountTop{mountPoint, r.node.ID}
-	case depth > 0 && len(way) >= depth:
-		return mountTop{mountPoint, way[depth-1].At.Dir}
+func (t *task) isStrict() bool { return t.top.Path != "" }
+
+// callersTasks returns the tasks that the caller is in, and those in whose view the request's node lies.
+func (r *request) callersTasks() []*task {
+	innermost, _ := r.callersTask()
+	some := r.tasks.withOuter(innermost)
+	if byPath := r.node.task.Load(); !slices.Contains(some, byPath) {
+		some = append(some, r.tasks.withOuter(byPath)...)
 	}
-	return mountTop{Path: mountPoint}
+	return slices.DeleteFunc(some, func(t *task) bool { return t == nil })
 }
 
-func namesIn(path string) []string {
-	return strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
+func (r *request) strictTasks() []*task {
+	return slices.DeleteFunc(r.callersTasks(), func(t *task) bool { return !t.isStrict() })
 }
 
-// refuse notes that a task is refused a path, since that is neither pinned nor live.
-func (r *request) refuse(t *task, path string) {
-	r.tasks.noteRefused(t, path)
-	if t.top.Path == "" || r.isAbsent(t.top, path) {
+// refuse notes that the caller is refused a name in a made-up directory, or with "" that itself, since it is neither pinned nor live.
+func (r *request) refuse(dir *node, name string) {
+	full := path.Join(dir.view.path, name)
+	r.tasks.noteRefused(dir.view.task, full)
+	strict := r.strictTasks()
+	if len(strict) == 0 || r.isAbsent(dir, name) {
 		return
 	}
 	r.tasks.mu.Lock()
 	defer r.tasks.mu.Unlock()
-	if t.missed == "" {
-		t.missed = path[:min(len(path), maxRefusedPath)]
+	for _, t := range strict {
+		t.missed = cmp.Or(t.missed, full[:min(len(full), maxRefusedPath)])
+		t.spoil()
 	}
-	t.spoil()
 }
 
 // noteUnreadable fails the strict tasks that have pinned a snapshot in which a call has failed with EIO, as for lost data.
@@ -61,28 +62,41 @@ func (all *tasks) noteUnreadable(snapshot uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, t := range all.byHandle {
-		if t.top.Path != "" && t.hasPinned(snapshot) {
+		if t.isStrict() && t.hasPinned(snapshot) {
 			t.bereft = true
 			t.spoil()
 		}
 	}
 }
 
-// isAbsent reports whether a path is sure not to be in the live tree. It looks nowhere that the caller could not.
-func (r *request) isAbsent(top mountTop, path string) bool {
-	if !top.Dir.IsDir() {
-		return false
+// isAbsent reports whether a name in a made-up directory is sure to be neither in the real one that this covers, nor in the live tree.
+func (r *request) isAbsent(dir *node, name string) bool {
+	way := []string{name}
+	for steps := 0; dir.ID == madeUp; steps++ {
+		above := r.table.Parent(dir)
+		if above == nil || steps > realm.MaxDepth {
+			return false
+		} else if dir.view.task != nil && !above.isGate() { // A gate lies in the directory that a view's top covers.
+			way = slices.Insert(way, 0, path.Base(dir.view.path))
+		}
+		dir = above
 	}
-	dir, err := r.client.Stat(r.ctx, top.Dir, client.Recent)
-	if err != nil {
-		return false
-	}
-	for _, name := range namesIn(strings.TrimPrefix(path, top.Path)) {
-		if !dir.IsDir() || !mayAccess(r.caller, dir, fuse.X_OK) {
+	way = slices.DeleteFunc(way, func(name string) bool { return name == "" })
+	return r.lacks(dir.ID, way) && (!dir.ID.ReadOnly() || r.lacks(dir.ID.Live(), way))
+}
+
+func (n *node) isGate() bool { return n.view != nil && n.view.task == nil }
+
+// lacks reports whether a way from a directory is sure to lead nowhere. It looks nowhere that the caller could not.
+func (r *request) lacks(top client.Node, way []string) bool {
+	dir, err := r.client.Stat(r.ctx, top, client.Recent)
+	for _, name := range way {
+		if err != nil || !dir.IsDir() || !mayAccess(r.caller, dir, fuse.X_OK) {
 			return false
 		}
-		if dir, err = r.client.Lookup(r.ctx, client.Place{Dir: dir.Node, Name: name}); err != nil {
-			return client.Errno(err) == syscall.ENOENT
+		at := client.Place{Dir: dir.Node, Name: name}
+		if dir, err = r.client.Lookup(r.ctx, at); client.Errno(err) == syscall.ENOENT {
+			return !r.mayHideNames(at.Dir)
 		}
 	}
 	return false
@@ -99,121 +113,50 @@ func isOfTake(o *client.Origin) bool {
 	return slices.ContainsFunc(o.Tasks, func(t *client.Task) bool { return t.Take.Take != 0 })
 }
 
-// checkStepsSource follows an open. A task that reads another take's frame would pass that off as its own take's.
-// A renderer may look into an old frame before it overwrites that. So the first step finds such a frame absent, as a first take would.
-func (r *request) checkStepsSource(attr client.Attr, flags uint32) error {
-	if r.origin == nil || attr.Node.ReadOnly() || attr.Size == 0 || flags&syscall.O_ACCMODE == syscall.O_WRONLY {
-		return nil
+// noteIfUnfinished follows an open. A pin may have caught a publish halfway, and then keeps that half for good.
+func (r *request) noteIfUnfinished(attr client.Attr) {
+	if attr.Node.Snapshot == 0 || !attr.Writing || attr.Provenance().Acceptance.Receipt != 0 {
+		return
 	}
-	t := r.tasks.stepAmong(r.origin.Tasks)
-	if t == nil {
-		return nil
+	strict := r.strictTasksOn(attr.Node.Snapshot)
+	if len(strict) > 0 && (attr.Abandoned() || !r.wasOnlyOpen(attr)) {
+		r.tasks.fail(strict, fmt.Sprintf("the task is strict, and has opened %q, which was still being written when it was pinned, "+
+			"or whose writer had died: finish that file, and pin it again, as by a fix that names its inputs", r.nameFor(r.node)))
 	}
-	at := r.table.NameOf(r.node, func(dir *node) bool { return cmp.Or(dir.task.Load(), t) == t }) // Its view may be covered.
-	name, stamp := at.Name, attr.Provenance().Stamp
-	mayBuild := t.mayBuildOn(attr.Provenance(), name)
-	if (!mayBuild || stamp.Mixed && stamp.TakeTask == t.Take) && r.isOutput(at, t.stepSources.Outputs) { // A patch does not make it the task's.
-		r.tasks.noteWithheld(t, name)
-		if flags&syscall.O_ACCMODE == syscall.O_RDONLY {
-			return syscall.ENOENT
-		}
-		return syscall.EACCES
-	} else if mayBuild {
-		return nil
-	}
-	above, known := r.table.DirsAbove(r.node.ID)
-	above[r.node.ID.Ino] = true
-	r.tasks.mu.Lock()
-	defer r.tasks.mu.Unlock()
-	if !known || t.isHeldToItsTakeIn(above) {
-		t.foreignSource = cmp.Or(t.foreignSource, name, "a file")
-		t.spoil()
-	}
-	return nil
 }
 
-// isHeldToItsTakeIn reports whether one of some inodes is an output's directory, or has been taken out of one. It needs tasks.mu.
-func (t *task) isHeldToItsTakeIn(inodes map[uint64]bool) bool {
-	has := func(ino uint64) bool { return inodes[ino] }
-	return slices.ContainsFunc(t.stepSources.Dirs, has) || slices.ContainsFunc(t.takenOut, has)
-}
-
-// maxTakenOut bounds task.takenOut. Further renames give EXDEV, as between two --live directories.
-const maxTakenOut = 4096
-
-// noteTakenOut precedes a rename or a link, so that an old frame is no less foreign in a scratch directory. It takes nil for no source.
-func (r *request) noteTakenOut(source, newDir *node) error {
-	if r.origin == nil || source == nil {
-		return nil
-	}
-	t := r.tasks.stepAmong(r.origin.Tasks)
-	if t == nil {
-		return nil
-	}
-	inodesAt := func(n *node) map[uint64]bool {
-		inodes := map[uint64]bool{}
-		for _, above := range r.table.WithAllAbove(n) {
-			inodes[above.ID.Ino] = true
-		}
-		return inodes
-	}
-	from, to := inodesAt(source), inodesAt(newDir)
-	r.tasks.mu.Lock()
-	defer r.tasks.mu.Unlock()
-	switch {
-	case !t.isHeldToItsTakeIn(from), t.isHeldToItsTakeIn(to), slices.Contains(t.takenOut, source.ID.Ino):
-	case len(t.takenOut) == maxTakenOut:
-		return syscall.EXDEV
-	default:
-		t.takenOut = append(t.takenOut, source.ID.Ino)
-	}
-	return nil
-}
-
-// isOutput reports whether a name is that of a frame.
-func (r *request) isOutput(at place, outputs []control.Output) bool {
-	if at.Dir == nil {
-		return false
-	}
-	dir, below := at.Dir, at.Name
-	for _, name := range r.table.NamesUpFrom(dir) {
-		if slices.ContainsFunc(outputs, func(o control.Output) bool { return o.Dir == dir.ID.Ino && o.Pattern.Has(below) }) {
+// wasOnlyOpen reports whether a pinned file's writer has closed it without another change. The word of a close takes a moment.
+func (r *request) wasOnlyOpen(pinned client.Attr) bool {
+	const patience = 3 * time.Second
+	for pause, deadline := time.Millisecond, time.Now().Add(patience); ; pause *= 2 {
+		live, err := r.client.Stat(r.ctx, pinned.Node.Live(), client.Latest)
+		if err != nil || live.Generation != pinned.Generation || live.Dirty || live.Abandoned() {
+			return false
+		} else if !live.Writing {
 			return true
-		} else if dir, below = r.table.Parent(dir), path.Join(name, below); dir == nil {
-			break
+		} else if time.Now().After(deadline) || wire.Sleep(r.ctx, pause) != nil {
+			return false
 		}
 	}
-	return false
 }
 
-func (all *tasks) noteWithheld(t *task, name string) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	t.withheld = cmp.Or(t.withheld, name)
-}
-
-func (t *task) mayBuildOn(p client.Provenance, name string) bool {
-	switch sources := t.stepSources; {
-	case p.Stamp.TakeTask == t.Take, p.Stamp.Take == t.Take.Take && !p.Stamp.Mixed:
-		return true
-	case name == "" || len(sources.OwnNames) == 0 || slices.Contains(sources.OwnNames, control.NameDigest(name)):
-		return false
-	default:
-		return p.Acceptance.ByHand || !p.Stamp.Mixed && slices.Contains(sources.Fixed, p.Stamp.Take)
+// refuseSnapDir answers the lookup of .snap in a snapshot. Where a task has that in the place of the live directory, the path
+// exists for everybody else. So the kernel must not keep the answer.
+func (r *request) refuseSnapDir() fuse.Status {
+	if strict := r.strictTasksOn(r.node.ID.Snapshot); len(strict) > 0 {
+		r.tasks.fail(strict, "the task is strict, and has looked for the .snap of a pinned directory, which has none: "+
+			"name the snapshot as DIR@SNAPSHOT, and read it at DIR")
 	}
+	return fuse.ENOENT
 }
 
-// stepAmong returns the one of some tasks that has StepSources, or nil.
-func (all *tasks) stepAmong(some []*client.Task) *task {
-	if !slices.ContainsFunc(some, func(t *client.Task) bool { return t.Take.Take != 0 }) {
+// strictTasksOn is strictTasks if any of the caller's tasks has pinned a snapshot, and otherwise returns none.
+func (r *request) strictTasksOn(snapshot uint64) []*task {
+	callers, strict := r.callersTasks(), r.strictTasks()
+	r.tasks.mu.Lock()
+	defer r.tasks.mu.Unlock()
+	if !slices.ContainsFunc(callers, func(t *task) bool { return t.hasPinned(snapshot) }) {
 		return nil
 	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, t := range all.byHandle {
-		if len(t.stepSources.Dirs) > 0 && slices.Contains(some, t.Task) {
-			return t
-		}
-	}
-	return nil
+	return strict
 }

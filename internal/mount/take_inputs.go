@@ -123,7 +123,7 @@ func (r controlled) UseInput(token, sequence uint64) (name string, _ error) {
 		return r.offerPinned(token, input.Pinned, guards, func() {})
 	}
 	for _, guard := range guards {
-		if !r.may(client.Attr{Mode: guard.Mode, UID: guard.UID, GID: guard.GID, ACL: guard.List}, fuse.X_OK) {
+		if !r.may(attrWith(guard), fuse.X_OK) {
 			return "", syscall.EACCES
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
@@ -33,8 +34,10 @@ type tasks struct {
 	gatePrefix string // See views.go.
 	secret     string // It keeps the names of shared sources from being guessed.
 
-	ancestry ancestry
-	covered  coveredViews
+	ancestry    ancestry
+	covered     coveredViews
+	sentBack    sentBack
+	subtreeWays subtreeWays
 
 	mu       sync.Mutex // It also guards every task and every view.
 	byHandle map[uint64]*task
@@ -65,13 +68,17 @@ type task struct {
 	overtaken bool   // A rollback has covered one of its live directories.
 
 	top    mountTop // Set if it is strict, before it has a view.
+	fault  string   // Why it has failed first, if no other field says so.
 	missed string   // The first existing path that a strict task was refused.
 	closed string   // The name of the first file or directory whose permissions have kept it out (closed_inputs.go).
 
-	stepSources   control.StepSources // It never changes.
-	takenOut      []uint64            // The inodes that it has renamed or linked from stepSources.Dirs to elsewhere.
-	foreignSource string              // The name of a file that it has read in breach of those.
-	withheld      string              // That of the first old frame which it could not open.
+	stepSources   control.StepSources          // It never changes.
+	plan          atomic.Pointer[control.Plan] // Never nil. It does not change in place.
+	planText      []byte                       // The pieces of one that is on its way.
+	rework        rework
+	takenOut      []uint64 // The inodes that it has renamed or linked from stepSources.Dirs to elsewhere.
+	foreignSource string   // The name of a file that it has read in breach of those.
+	withheld      string   // That of the first old frame which it could not open.
 
 	sources  map[string]offer
 	releases []func() // Of its pins.

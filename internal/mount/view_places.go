@@ -122,13 +122,18 @@ func (r *request) noteChangeOf(changed *node) {
 	}
 	way := r.table.WithAllAbove(changed)
 	for _, t := range r.changingTasks(way) {
-		for _, n := range way {
-			if slices.Contains(t.live, n.ID.Ino) {
-				t.changedBelow.LoadOrStore(n.ID, true)
-			}
-		}
-		r.markChanged(t, way[:len(way)-1], changed)
+		r.noteChangeBy(t, way)
 	}
+}
+
+// noteChangeBy takes a result of WithAllAbove.
+func (r *request) noteChangeBy(t *task, way []*node) {
+	for _, n := range way {
+		if slices.Contains(t.live, n.ID.Ino) {
+			t.changedBelow.LoadOrStore(n.ID, true)
+		}
+	}
+	r.markChanged(t, way[:len(way)-1], way[len(way)-1])
 }
 
 // changingTasks returns the running tasks of the request's origin. It takes the nodes by which the kernel has reached the change.

@@ -102,6 +102,8 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 		attr := client.Attr{Node: madeUp, Mode: syscall.S_IFDIR | syscall.S_IXUSR, UID: uid, Links: 1}
 		r.enterFixed(at, source{attr, &view{attr: attr}}, out)
 		return fuse.OK, true
+	} else if at.Name == realm.SnapDir && at.Dir.ID.Snapshot != 0 && at.Dir.ID != madeUp {
+		return r.refuseSnapDir(), true
 	} else if dir == nil {
 		return fuse.OK, false
 	}
@@ -119,7 +121,7 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 		status = r.checkPlace()
 		return status, !status.Ok()
 	case entry.view == nil:
-		r.refuse(dir.task, path.Join(dir.path, at.Name))
+		r.refuse(at.Dir, at.Name)
 		return fuse.EACCES, true
 	case isOnTheWay && hasBacking:
 		if attr, err := r.client.Lookup(r.ctx, at.ByID()); err == nil && attr.IsDir() {
@@ -182,7 +184,7 @@ func (r *request) refusesListing(n *node) bool {
 	isWhole := n.view.isBacked && len(n.view.children) > 0
 	r.tasks.mu.Unlock()
 	if !isWhole && n.view.task != nil {
-		r.refuse(n.view.task, n.view.path)
+		r.refuse(n, "")
 	}
 	return !isWhole
 }

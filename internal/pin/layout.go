@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -48,12 +49,13 @@ type item struct {
 	merged     []*item  // Like inner, for the live ones in a live one. They need no binds.
 }
 
-// mount is a realmfs mount in which some directory is named.
+// mount is a realmfs mount in which some directory is named, or an alias of one.
 type mount struct {
-	point string
-	flags uintptr // See mountFlags.
-	top   *item
-	task  *control.Task
+	point   string
+	flags   uintptr // See mountFlags.
+	top     *item
+	task    *control.Task
+	isAlias bool // See aliases.go.
 }
 
 // layout is what a task is to see, and the binds that show it.
@@ -144,34 +146,58 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 	for i, m := range table {
 		assign(&item{kind: otherMount, path: m.Mountpoint}, table[i+1:])
 	}
+	aliases := l.aliases(table, owned)
 	for _, info := range slices.Backward(table) {
 		own := owned[info]
-		first := slices.IndexFunc(own, func(it *item) bool { return it.dir != nil })
-		if first < 0 {
-			continue
-		}
-		options := control.TaskOptions{Take: l.task.Take, Sources: l.task.Sources, Label: l.task.Label, AnnouncesLater: l.launches[deviceOf(info)] != nil}
-		if l.task.Strict {
-			options.MountPoint, options.BelowTop = []byte(info.Mountpoint), []byte(own[first].path[len(info.Mountpoint):])
-		}
-		task, err := control.BeginTask(own[first].dir, append(inodeNumbers(own, live), l.claimOutputs(info)...), options)
+		task, err := l.beginTask(info, own, aliases)
 		if err != nil {
 			return fmt.Errorf("%q: %w", info.Mountpoint, err)
+		} else if task == nil {
+			continue
 		}
 		top, err := nest(info.Mountpoint, own)
 		if err != nil {
 			return err
 		}
-		l.mounts = append(l.mounts, &mount{info.Mountpoint, mountFlags(info), top, task})
+		l.mounts = append(l.mounts, &mount{info.Mountpoint, mountFlags(info), top, task, slices.Contains(aliases, info)})
 	}
 	return nil
 }
+
+// beginTask returns nil for a mount that stays as it is.
+func (l *layout) beginTask(info *mountinfo.Info, own []*item, aliases []*mountinfo.Info) (*control.Task, error) {
+	anchor := &item{path: info.Mountpoint}
+	var err error
+	if first := slices.IndexFunc(own, isNamed); first >= 0 {
+		anchor = own[first]
+	} else if !slices.Contains(aliases, info) {
+		return nil, nil
+	} else if anchor.dir, err = l.openAlias(info); anchor.dir == nil {
+		return nil, err
+	}
+	options := control.TaskOptions{Take: l.task.Take, Label: l.task.Label, AnnouncesLater: l.launches[deviceOf(info)] != nil}
+	if l.task.Strict {
+		options.MountPoint, options.BelowTop = []byte(info.Mountpoint), []byte(anchor.path[len(info.Mountpoint):])
+	}
+	inos := inodeNumbers(own, live)
+	hasOutputs := l.task.Plan != nil && slices.ContainsFunc(own, func(it *item) bool { return it.tree.Inode != 0 })
+	if hasOutputs {
+		options.Sources.Dirs = slices.Sorted(maps.Keys(l.task.Plan.Dirs))
+	}
+	task, err := control.BeginTask(anchor.dir, append(inos, l.claimOutputs(info)...), options)
+	if err == nil && hasOutputs {
+		err = task.SetPlan(l.task.Plan)
+	}
+	return task, err
+}
+
+func isNamed(it *item) bool { return it.dir != nil }
 
 // nest returns the item at a mount point, with all the others below it.
 func nest(point string, items []*item) (*item, error) {
 	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(a.path, b.path) })
 	top := &item{kind: unnamed, path: point}
-	if items[0].path == point {
+	if len(items) > 0 && items[0].path == point {
 		top = items[0]
 	}
 	for _, it := range items {
@@ -216,7 +242,9 @@ func (l *layout) show(m *mount, it *item) error {
 		bind.Flags = m.flags | unix.MS_RDONLY
 	}
 	bind.Source = m.task.Path(m.point, source)
-	l.binds, l.madeUp = append(l.binds, bind), append(l.madeUp, bind)
+	if l.binds = append(l.binds, bind); !m.isAlias { // That goes with its mount point, and uncovers nothing.
+		l.madeUp = append(l.madeUp, bind)
+	}
 	if len(it.inner) == 0 && strings.HasSuffix(source, control.Coverable) { // So it shares the locks of directories with other programs.
 		var stat unix.Statx_t
 		stat, err = statKnown(int(it.dir.Fd()))
@@ -228,8 +256,8 @@ func (l *layout) show(m *mount, it *item) error {
 		return fmt.Errorf("%q: %w", it.path, err)
 	}
 	for _, inner := range it.inner {
-		isNamed := slices.ContainsFunc(l.mounts, func(other *mount) bool { return other.point == inner.path })
-		if inner.kind == otherMount && it.kind == pinned && !isNamed {
+		hasTask := slices.ContainsFunc(l.mounts, func(other *mount) bool { return other.point == inner.path })
+		if inner.kind == otherMount && it.kind == pinned && !hasTask {
 			l.task.Tell("%q is another mount, and is not pinned with %q", inner.path, it.path)
 		}
 		if err := l.show(m, inner); err != nil {

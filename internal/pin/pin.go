@@ -44,10 +44,10 @@ type Task struct {
 	Trees   []Tree
 	Links   []Link // The command sees these, whatever the live tree has.
 	Command []string
-	Strict  bool            // It fails if it is refused a path that exists.
+	Strict  bool            // It fails if it cannot read what exists.
 	Take    client.TakeTask // For the stamps of its writes.
-	Sources control.StepSources
-	Label   string // What a rollback says of it.
+	Plan    *control.Plan   // Set for a task of a take.
+	Label   string          // What a rollback says of it.
 	// LeaveAfter, unless it is 0, is how long it waits for the processes that the command leaves behind. They then live on.
 	LeaveAfter time.Duration
 	OnLeave    func() // If set, it is called when some do.
@@ -141,6 +141,7 @@ func (l *layout) keepNoting(ended <-chan struct{}) {
 
 // confirm waits for the command's writes, and asks each mount whether the task has failed.
 func (t Task) confirm(l *layout) (failures error) {
+	var told []string // Each bind of a mount has a task, and those share their failures.
 	for _, m := range l.mounts {
 		verdict, err := m.task.End()
 		for _, path := range verdict.Refused {
@@ -151,7 +152,8 @@ func (t Task) confirm(l *layout) (failures error) {
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%q: the command's writes cannot be confirmed: %w", m.point, err))
-		} else if verdict.Failure != "" {
+		} else if verdict.Failure != "" && !slices.Contains(told, verdict.Failure) {
+			told = append(told, verdict.Failure)
 			failures = errors.Join(failures, fmt.Errorf("%q: %s", m.point, verdict.Failure))
 		}
 	}

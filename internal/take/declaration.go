@@ -9,8 +9,6 @@ package take
 import (
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"path"
@@ -20,6 +18,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -103,14 +102,21 @@ func ParseFrames(text string) ([]int64, error) {
 // formatFrames undoes ParseFrames.
 func formatFrames(ascending []int64) string {
 	var runs []string
+	for _, run := range runsOf(ascending) {
+		runs = append(runs, run.String())
+	}
+	return strings.Join(runs, ",")
+}
+
+func runsOf(ascending []int64) (runs frames.Ranges) {
 	for len(ascending) > 0 {
 		n := 1
 		for n < len(ascending) && ascending[n] == ascending[n-1]+1 {
 			n++
 		}
-		runs, ascending = append(runs, frames.Range{ascending[0], ascending[n-1]}.String()), ascending[n:]
+		runs, ascending = append(runs, frames.Range{ascending[0], ascending[n-1]}), ascending[n:]
 	}
-	return strings.Join(runs, ",")
+	return runs
 }
 
 // split returns those of some frames that another list has too, and the rest. Both are ascending.
@@ -215,13 +221,8 @@ func (t *Take) parts() []part {
 	return parts
 }
 
-// receipt stands for the take and a file's path, so that an acceptance does not follow a file to another name.
-func (t *Take) receipt(path string) uint64 { return digest(fmt.Sprint(t.ID, "/", path)) }
+func (t *Take) receipt(path string) uint64 { return control.Receipt(t.ID, path) }
 
-// digest is never 0, nor are its lower 32 bits. Stored records depend on it.
-func digest(text string) uint64 {
-	sum := sha256.Sum256([]byte(text))
-	return binary.BigEndian.Uint64(sum[:]) | 1
-}
+func digest(text string) uint64 { return control.Digest(text) }
 
 func newID() uint64 { return digest(rand.Text()) }

@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -24,12 +22,6 @@ import (
 
 // leaveAfter is how long a task waits for the processes that its command leaves behind, unless it is told otherwise.
 const leaveAfter = 3 * time.Second
-
-// maxOwnNames is how many fit in a message to the mount. A task that has more files can read none that a fixed take wrote, or a person accepted.
-const maxOwnNames = 500
-
-// That message has about sourcesRoom bytes for names, directories and outputs. To read an old frame of an output that does not fit fails the task.
-const sourcesRoom, numberBytes, outputBytes = 13_000, 12, 40
 
 // Task is one run of a take's command.
 type Task struct {
@@ -56,9 +48,7 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	if err != nil {
 		return 0, fmt.Errorf("cannot run a task of take %q: %w", t.Name, err)
 	}
-	if t.Sources, err = t.sources(shot, begun, a.parts); err != nil {
-		return 0, err
-	}
+	t.Plan = planOf(begun, a.parts, dirs)
 	t.OnLeave = func() { a.hasLeftovers = true }
 	status, err := t.pinned(shot, begun, a.task, dirs).Run()
 	if status != 0 || err != nil {
@@ -145,32 +135,23 @@ func (t *Take) outputDirs() (dirs []string) {
 	return slices.Compact(dirs)
 }
 
-// sources keep a task to what its take has written.
-func (t Task) sources(shot *Shot, begun *Take, own []part) (sources control.StepSources, _ error) {
-	if len(own) > 0 && len(own[0].frames)*len(begun.Outputs) <= maxOwnNames {
-		for _, p := range begun.partsOf(own[0].frames, anyOutput) {
-			for _, frame := range p.frames {
-				sources.OwnNames = append(sources.OwnNames, control.NameDigest(path.Base(p.path(frame))))
-			}
-		}
-		for _, fixed := range begun.fixed.history() { // A denoiser may read the frames on either side.
-			sources.Fixed = append(sources.Fixed, fixed.ID)
-		}
+// planOf keeps a task to what its take has written, or keeps. One without parts has all the take's frames.
+func planOf(begun *Take, own []part, dirs map[string]uint64) *control.Plan {
+	plan := &control.Plan{Dirs: map[uint64]string{}, Own: runsOf(begun.frames)}
+	if len(own) > 0 {
+		plan.Own = runsOf(own[0].frames)
 	}
-	room := sourcesRoom - numberBytes*(len(sources.OwnNames)+len(begun.outputDirs()))
-	for _, dir := range begun.outputDirs() {
-		var stat unix.Stat_t
-		if err := unix.Fstatat(int(shot.dir.Fd()), dir, &stat, 0); err != nil {
-			return sources, fmt.Errorf("%q: %w", dir, err)
-		}
-		sources.Dirs = append(sources.Dirs, stat.Ino)
-		for _, o := range begun.Outputs {
-			if pattern := strings.TrimPrefix(o.Pattern, dir+"/"); t.Step == "" && o.dir() == dir && room >= len(pattern) {
-				sources.Outputs, room = append(sources.Outputs, control.Output{Dir: stat.Ino, Pattern: frames.Output(pattern)}), room-len(pattern)-outputBytes
-			}
-		}
+	for way, ino := range dirs {
+		plan.Dirs[ino] = way
 	}
-	return sources, nil
+	for _, t := range begun.history() {
+		planned := control.PlannedTake{ID: t.ID, Frames: runsOf(t.frames)}
+		for _, o := range t.Outputs {
+			planned.Outputs = append(planned.Outputs, frames.Output(o.Pattern))
+		}
+		plan.Takes = append(plan.Takes, planned)
+	}
+	return plan
 }
 
 func (t Task) pinned(shot *Shot, begun *Take, id uint64, dirs map[string]uint64) pin.Task {

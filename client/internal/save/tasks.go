@@ -96,6 +96,11 @@ func (f *File) noteAuthorLocked(by Caller, writeBack bool) {
 	author := by.origin()
 	if writeBack {
 		author = f.mappersLocked()
+		for _, other := range f.inode.mappers { // The kernel writes a page back through any handle that has it mapped.
+			if author = author.Or(other.mappersLocked()); f.writer != nil && (other.writer == nil || *other.writer != *f.writer) {
+				f.writer = nil
+			}
+		}
 	} else {
 		f.writer = cmp.Or(by.Writer, f.writer)
 	}

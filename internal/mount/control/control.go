@@ -247,7 +247,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveSizes(in, &out, dir)
 	case opDiff, opRollback, opOffer, opClone:
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
-	case opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask:
+	case opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opSetPlan, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask:
 		err = serveTask(in, &out, dir)
 	case opFiles, opAccept, opSetProvenance, opPinInput, opChangeTake, opKeepsLink, opHasLosses, opTasksBelow:
 		err = serveTake(in, &out, dir)

@@ -178,6 +178,7 @@ func (visitor) ChangeTake(client.TakeDeed, client.Take) error        { return sy
 func (visitor) TasksBelow(string) ([]client.RunningTask, int, error) { return nil, 0, syscall.ENOSYS }
 func (visitor) UseInput(uint64, uint64) (string, error)              { return "", syscall.ENOSYS }
 func (visitor) KeepsLink(uint64, client.TakeLink) (bool, error)      { return false, syscall.ENOSYS }
+func (visitor) SetPlan(uint64, []byte, bool) error                   { return syscall.ENOSYS }
 func (visitor) NoteTask(uint64) error                                { return syscall.ENOSYS }
 func (visitor) MapGroups(uint64, int) error                          { return syscall.ENOSYS }
 func (visitor) HasLosses(realm.Shard) (bool, error)                  { return false, syscall.ENOSYS }

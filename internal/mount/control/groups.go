@@ -126,11 +126,12 @@ func prove(dir *os.File, change bool) (token uint64, readOnly error) {
 	if !change && len(groups) == 0 {
 		return 0, nil
 	}
-	snap, err := unix.Openat(int(dir.Fd()), realm.SnapDir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		defer unix.Close(snap)
-	} else {
-		snap = int(dir.Fd()) // A directory in a snapshot has no .snap, and takes claims itself.
+	snap := int(dir.Fd()) // A directory in a snapshot has no .snap, and takes claims itself. To look for one would fail a strict task.
+	if !isInSnapshot(snap) {
+		if opened, err := unix.Openat(snap, realm.SnapDir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
+			defer unix.Close(opened)
+			snap = opened
+		}
 	}
 	var random [8]byte
 	rand.Read(random[:])
@@ -146,6 +147,15 @@ func prove(dir *os.File, change bool) (token uint64, readOnly error) {
 		_ = Claim{Group: Unproved, Token: token}.make(snap) // Its lookup is enough.
 	}
 	return token, readOnly
+}
+
+// SnapshotBit is set in the st_ino of all that lies in a snapshot.
+const SnapshotBit = 1 << 62
+
+// isInSnapshot asks no server.
+func isInSnapshot(fd int) bool {
+	var stat unix.Statx_t
+	return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil && stat.Ino&SnapshotBit != 0
 }
 
 // make returns nil if a mount has taken note of the claim.

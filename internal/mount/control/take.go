@@ -237,7 +237,7 @@ func ChangeTake(shot *os.File, deed client.TakeDeed, take client.Take) error {
 func KeepsLink(shot *os.File, take uint64, link client.TakeLink) (bool, error) {
 	var out message
 	err := send(shot, message{Operation: opKeepsLink, Take: takeFields{Take: client.Take{ID: take, Links: []client.TakeLink{link}}}}, &out)
-	if errors.Is(err, ErrOtherVersion) {
+	if errors.Is(err, ErrOtherVersion) || errors.Is(err, errUnproved) { // A mount of level 4 takes it for a change.
 		return false, nil
 	}
 	return out.Take.IsKept, err

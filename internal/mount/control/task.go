@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"hash/crc32"
 	"os"
 	"path"
 	"slices"
@@ -18,6 +17,7 @@ const (
 	opBeginLaunch operation = "begin-launch"
 	opEndLaunch   operation = "end-launch"
 	opBeginTask   operation = "begin-task"
+	opSetPlan     operation = "set-plan"
 	opPin         operation = "pin"
 	opUseInput    operation = "use-input"
 	opAnnounce    operation = "announce-task"
@@ -29,7 +29,7 @@ const (
 )
 
 var taskOperations = []operation{
-	opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask,
+	opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opSetPlan, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask,
 }
 
 // Backing says what a view shows under the names that have not been added to it. The zero value refuses them.
@@ -74,20 +74,19 @@ type TaskOptions struct {
 	Label   string          `json:",omitzero"` // What a rollback says of it.
 	// AnnouncesLater leaves it to Task.Announce to tell the cluster of it. Only a mount that has accepted BeginLaunch knows this.
 	AnnouncesLater bool `json:",omitzero"`
-	// These make it strict: it fails if it is refused a path that exists. Together they are the path of its anchor.
+	// MountPoint makes it strict. Only a mount of level 4 needs the rest of its anchor's path.
 	MountPoint []byte `json:",omitzero"`
 	BelowTop   []byte `json:",omitzero"`
 }
 
 // StepSources is for a task of a take. It fails if it
-// opens a file below one of the Dirs for reading, and its take has not written that.
+// opens a file below one of the Dirs for reading, and its Plan does not allow that.
 type StepSources struct {
 	Dirs []uint64
-	// Files that were accepted by hand, or written by the takes that its own has Fixed, will do unless they have one of its OwnNames.
-	Fixed    []uint64
-	OwnNames []uint32
-	// If the file is a frame of one of these, it is the open that fails, and the task goes on.
-	Outputs []Output `json:",omitzero"`
+	// Only commands of level 4 send these, in place of a Plan. See PlanOf.
+	Fixed    []uint64 `json:",omitzero"`
+	OwnNames []uint32 `json:",omitzero"`
+	Outputs  []Output `json:",omitzero"`
 }
 
 // Output is a pattern that starts at one of the Dirs.
@@ -95,9 +94,6 @@ type Output struct {
 	Dir     uint64
 	Pattern frames.Output
 }
-
-// NameDigest is how StepSources has a name.
-func NameDigest(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // taskFields is the part of a message that only these operations use.
 type taskFields struct {
@@ -116,6 +112,7 @@ type TaskHost interface {
 	BeginLaunch()
 	EndLaunch()
 	BeginTask(live []uint64, options TaskOptions) (token uint64, gate string, err error)
+	SetPlan(token uint64, piece []byte, more bool) error
 	Pin(token, sequence uint64, covered []uint64) (Pinned, error)
 	NewView(token uint64, at, belowTop string, backing Backing) (source string, err error)
 	AddToView(token uint64, source string, entry ViewEntry) error
@@ -138,6 +135,8 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 		err = host.AnnounceTask(in.Token)
 	case opBeginTask:
 		out.Token, out.Task.Source, err = host.BeginTask(append(in.Task.Live, in.Task.Options.Sources.Dirs...), in.Task.Options)
+	case opSetPlan:
+		err = host.SetPlan(in.Token, in.Chunk, in.More)
 	case opPin:
 		var pinned Pinned
 		pinned, err = host.Pin(in.Token, in.From, in.Numbers)
@@ -184,9 +183,6 @@ func BeginTask(anchor *os.File, live []uint64, options TaskOptions) (*Task, erro
 	var out message
 	// The Dirs are live too, and a message has no room to name a thousand twice.
 	others := slices.DeleteFunc(slices.Clone(live), func(ino uint64) bool { return slices.Contains(options.Sources.Dirs, ino) })
-	if len(others) == len(live) { // The take is in another mount.
-		options.Sources = StepSources{}
-	}
 	if err := send(anchor, message{Operation: opBeginTask, Task: taskFields{Live: others, Options: options}}, &out); err != nil {
 		return nil, err
 	}

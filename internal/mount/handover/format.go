@@ -15,7 +15,7 @@ import (
 
 // Version must rise with each release that changes the state's fields or their meaning.
 // A program takes over from its own release and from the one before it.
-const Version uint32 = 3
+const Version uint32 = 4
 
 // State is what one program gives to the next.
 type State interface {

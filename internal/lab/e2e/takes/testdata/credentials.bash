@@ -41,3 +41,10 @@ handed=$T/vendor/${A##*/}/outsourced/shot
 exits 125 'could not reach it' realmfs pin --take "$handed@t1" -- cat "$handed/scene/contract"
 realmfs take begin "$handed" t2 --frames 1 --input "$handed/scene" --output 'render/b.#'
 realmfs pin --take "$handed@t2" -- ls "$handed/scene"
+
+# Above its subtrees a limited node cannot tell what exists, so a strict task fails. Inside them it can.
+mkdir "$studio/library"
+top=${handed%/*/*}
+exits 125 'which exists' realmfs pin --strict "$handed/scene" -- sh -c 'cat "$0"; true' "$top/library/tex"
+exits 125 'has failed: no such file' realmfs pin --strict --live "$top" -- sh -c 'cat "$0"; true' "$top/library/tex"
+realmfs pin --strict "$handed/scene" --live "$handed/render" -- sh -c 'cat "$0"/absent "$0"/render/absent; true' "$handed"
