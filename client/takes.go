@@ -8,9 +8,11 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/conn"
 	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Take is what the cluster learns of one. It is declared by a file in its shot.
@@ -83,6 +85,9 @@ const (
 
 // ChangeTake needs only the right to write in the shot.
 func (c *Client) ChangeTake(ctx context.Context, shot Node, deed TakeDeed, take Take) error {
+	if roster.Level(c.router.Cluster()) < level.Five {
+		take.Links, take.Guards = nil, nil
+	}
 	_, err := c.withTicket(ctx, shot, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		_, err := ask(ctx, c, wire.Take, realm.Timeline, &pb.TakeRequest{
 			Ticket: ticket, Action: pb.TakeRequest_Action(deed), Dir: shot.Ino, Id: take.ID, Name: []byte(take.Name), Inputs: take.Inputs, Fixes: take.Fixes,

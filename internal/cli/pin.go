@@ -35,8 +35,8 @@ to a server. Without @SNAPSHOT it sees all that was confirmed before it began.
 It can write in the --live directories. The innermost of nested directories counts.
 The rest of the mount gives "Permission denied", and the refused paths are printed
 at the end. To have the rest live, give the mount point to --live.
-With --strict, a task that was refused a path that exists fails, since a renderer goes
-on without a texture that it cannot read.
+With --strict, a task fails if it was refused a path that exists, or if any other call
+failed, since a renderer goes on without a texture that it cannot read.
 End a DIR with a slash if its own name has an @.
 
 With --take SHOT@NAME it is a task of that take (see 'realmfs take'). It is strict, sees the

@@ -98,7 +98,7 @@ func (r *request) isKeptOut(attr client.Attr) bool {
 		return true
 	}
 	call := r.systemCall()
-	if call.MayAskToRead() && !r.may(attr, fuse.R_OK) {
+	if (call.MayAskToRead() || call.ReadsXattr() && !attr.IsDir()) && !r.may(attr, fuse.R_OK) {
 		return true
 	}
 	// The call of a worker of io_uring is never seen, but none can run a program.

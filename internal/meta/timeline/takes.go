@@ -45,14 +45,18 @@ func (u update) changeTake(request *pb.TakeRequest) *pb.SnapshotOutcome {
 }
 
 func (u update) keepInputs(request *pb.TakeRequest) syscall.Errno {
-	if len(request.Inputs) == 0 && request.Ways == nil {
+	ways := request.Ways
+	if u.level() < level.Five {
+		ways = nil
+	}
+	if len(request.Inputs) == 0 && ways == nil {
 		return 0
 	} else if u.pins.inputs[request.Id] != nil {
 		return syscall.EEXIST
 	}
 	inputs := &pb.TakeInputs{
 		Dir: request.Dir, Sequences: slices.Compact(slices.Sorted(slices.Values(request.Inputs))),
-		Credential: wire.DecodeHolder(u.caller).FirstSerial(), Used: u.time, Ways: request.Ways,
+		Credential: wire.DecodeHolder(u.caller).FirstSerial(), Used: u.time, Ways: ways,
 	}
 	fixed := u.pins.inputs[request.Fixes]
 	for _, sequence := range inputs.Sequences {
@@ -119,11 +123,6 @@ func (l *leader) take(ctx context.Context, request *pb.TakeRequest) (*pb.KeepRep
 	} else if proto.Size(request.Ways) > wire.MaxWaysBytes {
 		return nil, wire.Refused(syscall.E2BIG)
 	}
-	l.group.View(func(pebble.Reader) {
-		if l.machine.level() < level.Five {
-			request.Ways = nil
-		}
-	})
 	return l.keepRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Take{Take: request}})
 }
 

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -53,5 +56,21 @@ func TestInputsOutlastTheirSessionAndGoWithTheLastTake(t *testing.T) {
 	u.expireInputs(2)
 	if wantHolders("a week after the last task", 0); len(u.pins.inputCounts) != 0 {
 		t.Errorf("the credential is still charged: %v", u.pins.inputCounts)
+	}
+}
+
+func TestATakesWaysAreKeptAndChargedFromLevelFive(t *testing.T) {
+	for at, want := range map[level.Level]int{level.Four: 0, level.Five: 3} {
+		u, _ := cloner(t)
+		u.totals.Level = int32(at)
+		ways := &pb.TakeWays{Guards: []*pb.TakeWays_Guard{{Acl: make([]byte, 2*wire.InputBytes)}}, Links: [][]byte{{1}}}
+		u.changeTake(&pb.TakeRequest{Ticket: &pb.Ticket{}, Dir: top, Id: 1, Ways: ways})
+		if loaded := loadPins(u.state); loaded.inputCounts[0] != want || !proto.Equal(loaded.inputs[1].GetWays(), ways) && want > 0 {
+			t.Errorf("at level %d the take counts as %v, and has %v", at, loaded.inputCounts, loaded.inputs[1])
+		}
+		u.changeTake(&pb.TakeRequest{Ticket: &pb.Ticket{}, Action: pb.TakeRequest_CANCEL, Dir: top, Id: 1})
+		if len(u.pins.inputCounts) != 0 {
+			t.Errorf("at level %d the credential is still charged: %v", at, u.pins.inputCounts)
+		}
 	}
 }

@@ -24,6 +24,11 @@ mkdir "$A/.snap/closed"
 chmod 755 "$A/library"
 exits 125 'permission denied' tries "$other cat $B/library/wood/.snap/_closed_$(stat -c %i "$A")/tex" --live "$B/library/wood"
 
+# An attribute of a file that the user may not read. To list that file is no fault.
+(umask 077 && echo private >"$A/live/private")
+exits 125 'may not read' tries "PATH=/usr/bin $other python3 -c 'import os; os.getxattr(\"$B/live/private\", \"user.look\")'"
+tries "$other ls -l $B/live"
+
 # Any other error, such as a write beyond a quota.
 mkdir "$A/live/small"
 realmfs quota set "$A/live/small" --bytes 1MiB
