@@ -18,6 +18,7 @@ func (l *lobby) served(config Config) fuse.RawFileSystem {
 
 // gateway serves Samba. It takes everybody's right to write out of each mode and ACL that it is given.
 // A umask would not do, since Samba sets modes and ACLs after it has made a file.
+// It also confirms each copy before that returns, since Samba syncs only after a write.
 type gateway struct{ *lobby }
 
 func (g gateway) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -51,4 +52,22 @@ func (g gateway) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name s
 		value = []byte(list.WithMode(list.ModeAfter(0) &^ syscall.S_IWOTH))
 	}
 	return g.lobby.SetXAttr(interrupt, in, name, value)
+}
+
+func (g gateway) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	copied, status := g.lobby.CopyFileRange(interrupt, in)
+	if status.Ok() {
+		r := g.begin(interrupt, &in.InHeader)
+		defer r.end()
+		status = r.status(g.files.get(in.FhOut).Sync(r.ctx))
+	}
+	return copied, status
+}
+
+// Write sees the copies that the kernel makes by itself, as short pieces. A longer piece may not end its call, and so cannot be confirmed yet.
+func (g gateway) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 && len(data) < minScattered {
+		in.Flags |= syscall.O_DSYNC
+	}
+	return g.lobby.Write(interrupt, in, data)
 }

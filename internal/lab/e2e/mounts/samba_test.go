@@ -4,12 +4,52 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"golang.org/x/sys/unix"
 )
+
+func asGateway(node local.Node, cmd *exec.Cmd) {
+	if node.Kind == local.Mount && node.Index == 0 {
+		cmd.Args = append(cmd.Args, "--gateway")
+	}
+}
+
+// The mount makes some copies itself, and leaves the others to the kernel. None may return while no store can have it.
+func TestAGatewayConfirmsACopyBeforeItReturns(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: asGateway})
+	dir, scene := cluster.MountPath(0), strings.Repeat("scene ", 5000)
+	write(t, dir+"/scene", scene)
+	check(t, os.Mkdir(dir+"/.snap/earlier", 0o755))
+	for name, from := range map[string]string{"live": "/scene", "restored": "/.snap/earlier/scene"} {
+		source, err := os.Open(dir + from)
+		check(t, err)
+		defer source.Close()
+		read(t, dir+from) // The copy then needs no store for its source.
+		target, err := os.OpenFile(dir+"/"+name, os.O_WRONLY|os.O_CREATE, 0o644)
+		check(t, err)
+		defer target.Close()
+		eachStore(t, cluster, cluster.Pause)
+		var copied atomic.Bool
+		ended := make(chan error)
+		go func() {
+			_, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, len(scene), 0)
+			copied.Store(true)
+			ended <- err
+		}()
+		time.Sleep(time.Second)
+		wasEarly := copied.Load()
+		eachStore(t, cluster, cluster.Resume)
+		if check(t, <-ended); wasEarly || read(t, cluster.MountPath(1)+"/"+name) != scene {
+			t.Errorf("the %s copy is not whole, or returned early: %v", name, wasEarly)
+		}
+	}
+}
 
 func TestSamba(t *testing.T) {
 	t.Parallel()
@@ -18,11 +58,6 @@ func TestSamba(t *testing.T) {
 	}
 	for _, tool := range []string{"unshare", "ip", "smbd", "smbclient", "pdbedit", "setfacl"} {
 		labtest.NeedTool(t, tool)
-	}
-	asGateway := func(node local.Node, cmd *exec.Cmd) {
-		if node.Kind == local.Mount && node.Index == 0 {
-			cmd.Args = append(cmd.Args, "--gateway")
-		}
 	}
 	cluster, signals := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: asGateway}), labtest.Dir(t)
 	ended := make(chan struct{})
