@@ -77,7 +77,7 @@ still being written. Only 'realmfs snapshot frames' tells whether it is complete
 With --when-complete it first waits until the directory is complete, which takes
 a frame range. It then checks the snapshot itself, before that gets its name. If a frame
 was touched in between, it waits again. The exit code is 0 only for a complete snapshot.
-Any takes in it must be safe too. For one take, use 'realmfs take wait' instead.
+A shot with takes must be safe to review instead. For one take, use 'realmfs take wait'.
 
 It fails at once if a frame has been written again, unless you give --mixed: realmfs cannot
 tell a retry from another take. To wait for a new render of existing frames, give --since.
@@ -155,26 +155,26 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 	var reminded time.Time
 	for ctx.Err() == nil {
 		began := time.Now()
-		report, err := c.lookUntil(ctx)
+		found, err := c.lookUntil(ctx)
 		// The pause grows with the tree, so that waiting does not keep the servers busy.
 		pause := max(minPause, 3*time.Since(began))
-		if err == nil && report.Ready {
+		if err == nil && found.Ready() {
 			var snapshot client.Snapshot
-			snapshot, report, err = c.takeIfComplete(cmd)
-			if err == nil && report.Ready {
+			if snapshot, found, err = c.takeIfComplete(cmd); err == nil && found.Ready() {
 				return snapshot, nil
-			} else if errors.Is(err, errUnsafeTake) { // That look has read every frame.
-				pause = max(takePause, 3*time.Since(began))
 			}
 		}
+		if err == nil && found.Review != nil {
+			pause = max(takePause, 3*time.Since(began))
+		}
 		switch {
-		case errors.Is(err, errChanging), ctx.Err() != nil && !errors.Is(err, errUnsafeTake):
-		case err != nil && !errors.Is(err, errUnsafeTake):
+		case errors.Is(err, errChanging), ctx.Err() != nil && err != nil:
+		case err != nil:
 			return client.Snapshot{}, err
-		case report.Verdict == frames.Mixed:
-			return client.Snapshot{}, writtenAgain(report)
+		case found.Report.Verdict == frames.Mixed:
+			return client.Snapshot{}, writtenAgain(found.Report)
 		default:
-			lacking = describeLack(report)
+			lacking = describeLack(found)
 			if time.Since(reminded) > remindEvery {
 				cancelNotice(cmd)
 				cmd.PrintErrln("Waiting for", lacking)
@@ -193,31 +193,28 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err 
 	return client.Snapshot{}, err
 }
 
-// errUnsafeTake comes with a report that is ready.
-var errUnsafeTake = errors.New("a take is not safe")
-
 // errChanging means that something was removed from the live tree during a look at it, or that a draft has gone.
 var errChanging = errors.New("the tree is changing")
 
 // lookUntil is look, but it returns when the context ends, even if the mount does not answer.
-func (c *creation) lookUntil(ctx context.Context) (*frames.Report, error) {
-	var report *frames.Report
+func (c *creation) lookUntil(ctx context.Context) (*take.Verdict, error) {
+	var found *take.Verdict
 	done := make(chan error, 1)
 	go func() { // A system call cannot be cancelled, and the process is about to end.
 		var err error
-		report, err = c.look()
+		found, err = c.look(ctx)
 		done <- err
 	}()
 	select {
 	case err := <-done:
-		return report, err
+		return found, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-// look surveys the live tree. It fails if waiting is of no use.
-func (c *creation) look() (*frames.Report, error) {
+// look judges the live tree. It fails if waiting is of no use.
+func (c *creation) look(ctx context.Context) (*take.Verdict, error) {
 	if err := c.checkName(); err != nil {
 		return nil, err
 	}
@@ -229,23 +226,24 @@ func (c *creation) look() (*frames.Report, error) {
 	// Only the check of the snapshot reads them through.
 	glance, closer := c.options, c.options
 	glance.NamesOnly, closer.EndsOnly = true, true
-	report, err := control.Survey(c.dir, client.Snapshot{}, glance)
-	if err == nil && (report.Ready || report.LacksOnlyEmptied()) {
-		report, err = control.Survey(c.dir, client.Snapshot{}, closer)
+	found, err := judge(ctx, control.Subject{Dir: c.dir}, client.Snapshot{}, glance)
+	if err == nil && (found.Ready() || found.Report.LacksOnlyEmptied()) {
+		found, err = judge(ctx, control.Subject{Dir: c.dir}, client.Snapshot{}, closer)
 	}
-	switch {
-	case errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE):
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
 		return nil, errChanging
-	case err != nil:
+	} else if err != nil {
 		return nil, err
-	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.options.Range == nil:
+	}
+	switch report := found.Report; {
+	case report.LacksRange(), !found.IsShot && report.Verdict == frames.NoFrames && declared == "" && c.options.Range == nil:
 		return nil, verdict{errUnknownRange}
 	case report.Obstacle() != "", c.unchecked.lasts(report, time.Now()):
 		return nil, cannotCheck(report)
 	case !c.options.Mixed && report.StaysMixed():
 		return nil, writtenAgain(report)
 	}
-	return report, nil
+	return found, nil
 }
 
 // checkName finds out now, and not after a night of waiting, that the name cannot be used.
@@ -264,32 +262,28 @@ func (c *creation) checkName() error {
 
 // takeIfComplete takes a snapshot, and keeps it only if it is complete. The timeout
 // does not stop it, since that would leave an unchecked snapshot.
-func (c *creation) takeIfComplete(cmd *cobra.Command) (client.Snapshot, *frames.Report, error) {
+func (c *creation) takeIfComplete(cmd *cobra.Command) (client.Snapshot, *take.Verdict, error) {
 	draft, err := control.OpenDraft(c.dir, c.nameNow(), c.flush)
 	if err != nil {
 		return client.Snapshot{}, nil, err
 	}
 	defer draft.Close()
-	report, err := control.Survey(c.dir, draft.Snapshot, c.options)
-	if err == nil && report.Ready {
-		var unsafe *take.Review
-		if unsafe, _, err = findUnsafeShot(cmd, c.dir, draft.Snapshot, report); unsafe != nil {
-			err = errUnsafeTake
-		} else if err == nil {
-			err = draft.Keep()
-		}
+	found, err := judge(context.WithoutCancel(cmd.Context()), control.Subject{Dir: c.dir}, draft.Snapshot, c.options)
+	if err == nil && found.Ready() {
+		err = draft.Keep()
 	}
 	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
 		return draft.Snapshot, nil, errChanging
 	}
-	return draft.Snapshot, report, err
+	return draft.Snapshot, found, err
 }
 
-func describeLack(report *frames.Report) string {
+func describeLack(found *take.Verdict) string {
+	report := found.Report
 	faults := slices.Concat(report.Faults(), report.Unchecked)
 	switch {
-	case report.Ready:
-		return "the takes to be safe (see 'realmfs take status')"
+	case found.Review != nil:
+		return fmt.Sprintf("the takes to be safe (%s)", printable(found.Review.FirstFault()))
 	case len(faults) == 0:
 		return "the first frame"
 	case len(report.Emptied) > 0:

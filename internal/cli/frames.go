@@ -58,7 +58,7 @@ short, of another size or with other channels than the rest, or were still open 
 writing. The snapshot may be that of a directory above PATH.
 
 If PATH has takes in the snapshot (see 'realmfs take'), the exit code is 0 only if the
-newest take of each output is safe to review, and has the whole range. Of the flags,
+newest take of each declared file is safe, and the takes have the range. Of the flags,
 only --range and --since count for takes. The rest of this text is for a shot without
 takes, and for the files that no take declares: those must be complete too.
 
@@ -89,21 +89,15 @@ write stays unfinished until it is rewritten.`,
   realmfs snapshot frames shots/010 take2 --since take1 --ignore 'ref_*'`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, ofTakes, err := surveyFrames(cmd, args[0], args[1], &review)
+			found, err := judgeNamed(cmd, args[0], args[1], &review)
 			if err != nil {
 				return fmt.Errorf("cannot check snapshot %q of %s: %w", args[1], args[0], explainSnapshotError(err))
-			} else if ofTakes != nil {
-				return printReview(cmd, ofTakes, args[1], *asJSON)
-			}
-			if *asJSON {
-				err = printJSON(cmd, report)
-			} else {
-				err = printFrames(cmd.OutOrStdout(), report)
-			}
-			if err != nil || report.Ready {
+			} else if err := printJudged(cmd, found, *asJSON); err != nil || found.Ready() {
 				return err
+			} else if found.Review != nil {
+				return verdict{fmt.Errorf("snapshot %q is not safe to review", args[1])}
 			}
-			return verdict{whyNotComplete(report, args[0], args[1])}
+			return verdict{whyNotComplete(found.Report, args[0], args[1])}
 		},
 	}
 	review.addTo(cmd.Flags(), "")
@@ -126,18 +120,18 @@ func whyNotComplete(report *frames.Report, dir, name string) error {
 	return fmt.Errorf("snapshot %q has frames that are missing or unfinished", name)
 }
 
-// surveyFrames returns a review if the directory has takes in the snapshot, and otherwise a report.
-func surveyFrames(cmd *cobra.Command, dir, name string, review *reviewFlags) (*frames.Report, *take.Review, error) {
+// judgeNamed is judge for a snapshot's name, with progress.
+func judgeNamed(cmd *cobra.Command, dir, name string, review *reviewFlags) (*take.Verdict, error) {
 	subject := control.Subject{Dir: dir, Ino: identify(dir).Ino}
 	snapshot, err := findSnapshot(subject, name)
 	if errors.Is(err, syscall.ENOENT) && isMounted(dir) {
-		return nil, nil, errNoSnapshot
+		return nil, errNoSnapshot
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	options, err := review.options(dir)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	tellChoice(cmd, dir, name, snapshot)
 	progress, erase := showProgress(cmd, "Checking", 0)
@@ -150,18 +144,19 @@ func surveyFrames(cmd *cobra.Command, dir, name string, review *reviewFlags) (*f
 		}
 		return cmd.Context().Err()
 	}
-	if ofTakes, err := reviewTakes(cmd, subject, snapshot, options); err != nil || ofTakes != nil {
-		return nil, ofTakes, err
+	return judge(cmd.Context(), subject, snapshot, options)
+}
+
+func printJudged(cmd *cobra.Command, found *take.Verdict, asJSON bool) error {
+	switch {
+	case asJSON && found.Review != nil:
+		return printJSON(cmd, found.Review)
+	case asJSON:
+		return printJSON(cmd, found.Report)
+	case found.Review != nil:
+		return printReview(cmd, found.Review)
 	}
-	report, err := subject.Survey(snapshot, options)
-	if err != nil || !report.Ready {
-		return report, nil, err
-	}
-	ofTakes, shot, err := findUnsafeShot(cmd, dir, snapshot, report)
-	if ofTakes != nil {
-		cmd.PrintErrf("The frames are all there, but the shot %s has takes.\n", printable(shot))
-	}
-	return report, ofTakes, err
+	return printFrames(cmd.OutOrStdout(), found.Report)
 }
 
 // frameWarnings takes a bounded look at a new snapshot. It reads no frame, so that

@@ -102,7 +102,7 @@ func requireFrames(cmd *cobra.Command, frames *string) {
 // takeReport is a take's status in --json.
 type takeReport struct {
 	*take.Status
-	Snapshot string `json:"snapshot,omitempty"` // The path of the one that has its name.
+	Snapshot string `json:"snapshot,omitempty"` // The path of the one that has its name, unless that lacks an accepted frame.
 }
 
 func newTakeStatus(asJSON *bool) *cobra.Command {
@@ -114,16 +114,18 @@ the job runs, those include the frames that are still to come. The exit code is 
 if the take is safe in the live tree. SHOT may also be in a snapshot.`,
 		Args: cobra.ExactArgs(2),
 		RunE: inShot("check take %q", func(cmd *cobra.Command, shot *take.Shot, dir, name string) error {
-			found, _, err := shot.Find(name)
+			found, all, err := shot.Find(name)
 			if err != nil {
 				return err
 			}
 			var report takeReport
-			if report.Status, err = shot.Judge(cmd.Context(), found, take.Records); err != nil {
+			if report.Status, err = shot.Status(cmd.Context(), found, all); err != nil {
 				return err
 			}
-			exists, err := shot.HasSnapshot(found)
-			if err != nil {
+			exists, err := shot.CheckSnapshot(cmd.Context(), found)
+			if stale, isStale := errors.AsType[take.Stale](err); isStale {
+				cmd.PrintErrf("realmfs: %v\n", stale)
+			} else if err != nil {
 				return err
 			} else if exists {
 				report.Snapshot = path.Join(dir, ".snap", name)
@@ -149,6 +151,9 @@ func (r takeReport) print(cmd *cobra.Command, asJSON bool, where string) (err er
 func printTake(out io.Writer, s *take.Status) error {
 	say, flush := newTable(out)
 	title := fmt.Sprintf("Take %s, frames %s", s.Name, s.Frames)
+	if s.Shot != "" {
+		title = fmt.Sprintf("Take %s of %s, frames %s", s.Name, printable(s.Shot), s.Frames)
+	}
 	if s.Fixes != "" {
 		title += ", fixes " + s.Fixes
 	}
@@ -169,6 +174,9 @@ func printTake(out io.Writer, s *take.Status) error {
 	if s.Requeue != "" {
 		say("Requeue: %s", s.Requeue)
 	}
+	if s.Outdated != "" {
+		say("But %s.", printable(s.Outdated))
+	}
 	return flush()
 }
 
@@ -187,7 +195,8 @@ func newTakeWait(asJSON *bool) *cobra.Command {
 		Short: "Wait for a take's snapshot",
 		Long: `Wait until SHOT/.snap/NAME exists, and exit with 0 if the take is safe in it. If the last
 task was killed before it took that snapshot, this takes it. It fails at once if the
-take is cancelled or rolled back, or if a later one has replaced frames that it lacks.`,
+take is cancelled, rolled back or outdated, or if a later one has replaced frames that it
+lacks. It also fails if a frame has been accepted with other contents since the snapshot.`,
 		Args: cobra.ExactArgs(2),
 		RunE: inShot("wait for take %q", func(cmd *cobra.Command, shot *take.Shot, dir, name string) error {
 			if timeout < 0 {
@@ -199,10 +208,14 @@ take is cancelled or rolled back, or if a later one has replaced frames that it 
 				deadline = time.Now().Add(timeout)
 			}
 			status, err := awaitTake(cmd.Context(), shot, name, deadline)
-			if errors.Is(err, context.DeadlineExceeded) {
+			if late, isLate := errors.AsType[take.Late](err); late.Denied != nil {
+				return verdict{fmt.Errorf("take %q has no snapshot after %v, and this user %w", name, timeout, late.Denied)}
+			} else if isLate {
 				return verdict{fmt.Errorf("take %q has no snapshot after %v; see 'realmfs take status %s %s'", name, timeout, quote(dir), quote(name))}
 			} else if over, isOver := errors.AsType[take.Over](err); isOver {
 				return verdict{fmt.Errorf("take %q will have no snapshot: %w", name, over)}
+			} else if stale, isStale := errors.AsType[take.Stale](err); isStale {
+				return verdict{fmt.Errorf("take %q is not safe in its snapshot, since %w", name, stale)}
 			} else if err != nil {
 				return err
 			}
@@ -233,7 +246,7 @@ func awaitTake(ctx context.Context, shot *take.Shot, name string, deadline time.
 	case err := <-done:
 		return status, err
 	case <-time.After(time.Until(deadline.Add(lastLookLimit))):
-		return nil, context.DeadlineExceeded
+		return nil, take.Late{}
 	}
 }
 
@@ -261,9 +274,9 @@ The file and the audit record who has accepted it.`,
 			if err != nil {
 				return err
 			}
-			taken, err := shot.Conclude(cmd.Context(), changed)
-			if err != nil {
-				cmd.PrintErrf("realmfs: %v; 'realmfs take wait' tries again\n", err)
+			taken, remarks := shot.Conclude(cmd.Context(), changed)
+			for _, remark := range remarks {
+				cmd.PrintErrln("realmfs:", remark)
 			}
 			if *asJSON {
 				return printJSON(cmd, map[string]any{"name": name, "accepted": accepted, "snapshots": append([]string{}, taken...)})

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
@@ -74,14 +75,31 @@ func diff(ctx context.Context, s subject) (any, error) {
 	lines, totals := linesOf(changes)
 	shown := min(len(lines), maxDiffLines)
 	answer.Lines, answer.LeftOut, answer.Totals = lines[:shown], len(lines)-shown, totals
-	answer.Counts, answer.Fingerprint = slices.ContainsFunc(changes, mayCount), hex.EncodeToString(fingerprint)
-	return answer, nil
+	answer.Fingerprint = hex.EncodeToString(fingerprint)
+	answer.Counts, err = s.mayCount(ctx, at.Dir, changes)
+	return answer, err
 }
 
-// mayCount reports whether a change can bear on a verdict, as that of a log cannot.
-func mayCount(change client.Change) bool {
-	counts := func(p string) bool { return p != "" && (frames.MayCount(path.Base(p)) || isDeclaration(p)) }
-	return change.Dir || counts(change.Path) || counts(change.From)
+// mayCount reports whether any change in a live directory can bear on a verdict, as that of a log cannot, unless a take declares it.
+func (l *link) mayCount(ctx context.Context, dir client.Node, changes []client.Change) (bool, error) {
+	var numbered []string
+	for _, change := range changes {
+		for _, p := range []string{change.Path, change.From} {
+			if change.Dir || p != "" && (frames.MayCount(path.Base(p)) || isDeclaration(p)) {
+				return true, nil
+			} else if strings.ContainsAny(p, "0123456789") {
+				numbered = append(numbered, p)
+			}
+		}
+	}
+	if len(numbered) == 0 {
+		return false, nil
+	}
+	live, err := judged(ctx, subject{link: l, dir: dir}, unpaced)
+	if err != nil {
+		return false, err
+	}
+	return live.Declares(numbered)
 }
 
 func linesOf(changes []client.Change) ([]diffLine, map[client.ChangeKind]int) {

@@ -160,9 +160,38 @@ func (s search) descend(ctx context.Context, found *findings, level []shot, belo
 			}
 			if !listed.isShot() {
 				next = append(next, s.children(found, dir, listed, depth)...)
+			} else if err := s.addShotsInRenders(ctx, found, dir, listed); err != nil {
+				return err
 			}
 		}
 		level = next
+	}
+	return nil
+}
+
+// addShotsInRenders is for a directory that only its render directory has made a shot. It is a show if that has shots with takes.
+func (s search) addShotsInRenders(ctx context.Context, found *findings, dir shot, listed listing) error {
+	for _, renders := range listed.subdirs {
+		if listed.hasTakes || !isRenders(renders) {
+			continue
+		}
+		inner, err := s.listDirs(ctx, renders.Node)
+		if unlessRemoved(err) != nil {
+			return err
+		}
+		for _, sub := range inner.subdirs {
+			if found.visited[sub.Node.Ino] || len(found.visited) >= maxFound+len(s.owners) {
+				continue
+			}
+			_, err := s.Lookup(ctx, client.Place{Dir: sub.Node, Name: take.Declarations})
+			if err == nil {
+				found.visited[sub.Node.Ino], found.subdirs[path.Join(dir.Path, renders.Name)] = true, inner.numbers()
+				err = s.addRow(ctx, found, shot{Dir: sub.Node.Ino, Path: path.Join(dir.Path, renders.Name, sub.Name), Snapshots: []snapshot{}})
+			}
+			if unlessRemoved(err) != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -243,7 +272,9 @@ func (l *link) listDirs(ctx context.Context, dir client.Node) (listed listing, _
 
 // isShot only decides which rows the list has. The page can open any directory.
 func (l listing) isShot() bool {
-	return l.hasTakes || l.pictures >= manyPictures || slices.ContainsFunc(l.subdirs, func(e client.Entry) bool {
-		return strings.EqualFold(e.Name, "render") || strings.EqualFold(e.Name, "renders")
-	})
+	return l.hasTakes || l.pictures >= manyPictures || slices.ContainsFunc(l.subdirs, isRenders)
+}
+
+func isRenders(e client.Entry) bool {
+	return strings.EqualFold(e.Name, "render") || strings.EqualFold(e.Name, "renders")
 }

@@ -16,12 +16,7 @@ import (
 const maxSurveyed = 200_000
 
 func survey(ctx context.Context, s subject) (*frames.Report, error) {
-	return frames.Survey(newSnapshotTree(ctx, s), frames.Options{GoOn: func(names uint64) error {
-		if names > maxSurveyed {
-			return frames.ErrEnough
-		}
-		return ctx.Err()
-	}})
+	return frames.Survey(newSnapshotTree(ctx, s), frames.Options{GoOn: upTo(maxSurveyed, ctx.Err)})
 }
 
 // snapshotTree is a frames.Tree for the duration of one call.

@@ -3,7 +3,6 @@ package console
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -49,8 +48,8 @@ func compareWithLive(ctx context.Context, l *link, dir, sequence uint64) compari
 	changes, err := l.Diff(ctx, client.Place{Dir: client.Node{Ino: dir}}, sequence, 0, client.DiffOptions{Reserve: reserve})
 	if errors.Is(err, syscall.ENOMEM) {
 		result.differs = true
-	} else {
-		result.differs, result.err = slices.ContainsFunc(changes, mayCount), err
+	} else if result.err = err; err == nil {
+		result.differs, result.err = l.mayCount(ctx, client.Node{Ino: dir}, changes)
 	}
 	return result
 }

@@ -15,7 +15,7 @@ import (
 // review is a survey, with what the page needs to ask for pictures.
 type review struct {
 	*frames.Report
-	// Takes is set if the shot has any in the snapshot. It then has the verdict, and the survey only shows the frames.
+	// Takes is take.Verdict.Review. If it is set, it has the verdict, and the survey only shows the frames.
 	Takes    *take.Review       `json:"takes"`
 	Files    []map[int64]string `json:"files"`    // For each sequence, the inodes by frame number.
 	Pictures bool               `json:"pictures"` // The tool that makes them is installed.
@@ -25,19 +25,24 @@ func (c *console) review(ctx context.Context, s subject) (any, error) {
 	if err := s.checkUnambiguous(ctx, s.dir, s.Snapshot); err != nil {
 		return nil, err
 	}
-	// This comes first: a snapshot that is being deleted seems to have no takes, and then its survey fails.
-	takes, err := reviewTakes(ctx, s, s.OwnName(), maxSurveyed, unpaced)
+	whole, err := judged(ctx, s, unpaced)
 	if err != nil {
 		return nil, err
 	}
-	report, err := survey(ctx, s)
+	found, err := take.Judge(ctx, whole, take.Wish{Options: frames.Options{GoOn: upTo(maxSurveyed, ctx.Err)}})
 	if err != nil {
 		return nil, err
+	}
+	report := found.Report
+	if found.IsShot { // That report lacks the takes' frames.
+		if report, err = survey(ctx, s); err != nil {
+			return nil, err
+		}
 	}
 	for i, note := range report.Notes {
 		report.Notes[i] = strings.TrimSuffix(note, frames.SinceAdvice) // The console has no such option.
 	}
-	r := review{Report: report, Takes: takes, Pictures: c.gallery.tool != nil}
+	r := review{Report: report, Takes: found.Review, Pictures: c.gallery.tool != nil}
 	for _, sequence := range report.Sequences {
 		files := map[int64]string{}
 		for number, ino := range sequence.Inodes {

@@ -1,8 +1,8 @@
 package console
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"path"
@@ -18,9 +18,9 @@ import (
 )
 
 // stepper is called before each listing, and before the reading of each frame. It may wait, or end the work.
-type stepper func(reading bool) error
+type stepper func() error
 
-func unpaced(bool) error { return nil }
+func unpaced() error { return nil }
 
 // upTo returns a frames.Options.GoOn that ends a survey beyond some number of names.
 func upTo(limit uint64, goOn stepper) func(uint64) error {
@@ -28,7 +28,7 @@ func upTo(limit uint64, goOn stepper) func(uint64) error {
 		if names > limit {
 			return frames.ErrEnough
 		}
-		return goOn(false)
+		return goOn()
 	}
 }
 
@@ -38,37 +38,38 @@ type takeSource struct {
 	goOn stepper
 }
 
-// takesOf reads the live directory if the subject has the zero snapshot.
-func takesOf(ctx context.Context, s subject, goOn stepper) take.Reader {
-	return take.NewReader(".", takeSource{newSnapshotTree(ctx, s), goOn})
+// sourceOf shows the live directory if the subject has the zero snapshot.
+func sourceOf(ctx context.Context, s subject, goOn stepper) takeSource {
+	return takeSource{newSnapshotTree(ctx, s), goOn}
 }
 
-// reviewTakes gives the verdict of "realmfs snapshot frames" on a shot with takes, or nil. With the snapshot's name
-// it leaves out the takes of other outputs, if that is a take's.
-func reviewTakes(ctx context.Context, s subject, name string, limit uint64, goOn stepper) (*take.Review, error) {
-	declared := func() (string, error) { return newSnapshotTree(ctx, s).Attribute(".", frames.RangeAttribute) }
-	survey := func(options frames.Options) (*frames.Report, error) {
+// judged returns the subject as take.Judge needs it, which gives the verdict of "realmfs snapshot frames".
+func judged(ctx context.Context, s subject, goOn stepper) (take.Subject, error) {
+	whole := take.Subject{Name: ".", Ino: s.dir.Ino, Snapshot: s.Snapshot, Source: sourceOf(ctx, s, goOn)}
+	whole.Survey = func(options frames.Options) (*frames.Report, error) {
 		return frames.Survey(newSnapshotTree(ctx, s), options)
 	}
-	return takesOf(ctx, s, goOn).Review(ctx, take.Wish{Options: frames.Options{GoOn: upTo(limit, goOn)}, Snapshot: name, ShotRange: declared, Survey: survey})
-}
-
-// verdictOnTakes returns nil if the shot has none in the snapshot.
-func verdictOnTakes(ctx context.Context, s subject, goOn stepper) (*verdict, error) {
-	review, err := reviewTakes(ctx, s, s.Name, maxChecked, goOn)
-	switch {
-	case err != nil || review == nil:
-		return nil, err
-	case !review.Safe:
-		return &verdict{s.Sequence, unsafe, review.FirstFault()}, nil
-	case len(review.LeftOut) > 0: // The row stands for the whole shot.
-		if review, err = reviewTakes(ctx, s, "", maxChecked, goOn); err != nil {
-			return nil, err
-		} else if !review.Safe {
-			return &verdict{s.Sequence, partlySafe, fmt.Sprintf("Take %s is safe, but %s", s.OwnName(), review.FirstFault())}, nil
+	for below := s; below.dir != client.Root && len(whole.Above) < realm.MaxDepth; {
+		_, at, err := s.StatPlace(ctx, below.dir, client.Recent)
+		if err != nil || at.Name == "" {
+			return whole, cmp.Or(err, error(syscall.ESTALE))
 		}
+		above, ancestor := subject{link: s.link, dir: at.Dir}, take.Ancestor{Child: at.Name}
+		if below.Sequence != 0 && below.dir.Ino != s.Dir {
+			if above.Snapshot, err = s.SnapshotBySequence(ctx, at.Dir, s.Sequence); unlessRemoved(err) != nil {
+				return whole, err
+			}
+		}
+		if ancestor.IsHeld = above.Sequence != 0; ancestor.IsHeld {
+			then, err := s.Lookup(ctx, client.Place{Dir: client.Node{Snapshot: s.Sequence, Ino: at.Dir.Ino}, Name: at.Name})
+			if ancestor.HasOther = then.Node.Ino != below.dir.Ino; unlessRemoved(err) != nil {
+				return whole, err
+			}
+		}
+		ancestor.Source = sourceOf(ctx, above, goOn)
+		whole.Above, below = append(whole.Above, ancestor), above
 	}
-	return &verdict{Sequence: s.Sequence, Kind: safe}, nil
+	return whole, nil
 }
 
 // liveTakes gives the progress of a live shot's newest takes.
@@ -77,7 +78,7 @@ func liveTakes(ctx context.Context, l *link, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	states, err := takesOf(ctx, subject{link: l, dir: dir}, unpaced).Progress(ctx)
+	states, err := take.NewReader(".", sourceOf(ctx, subject{link: l, dir: dir}, unpaced)).Progress(ctx)
 	return map[string]any{"takes": states}, err
 }
 
@@ -86,9 +87,11 @@ func (t takeSource) each(dir, after string, visit func(client.Entry) bool) error
 	node, err := t.dir(path.Clean(dir))
 	if err != nil {
 		return err
+	} else if !node.IsDir() {
+		return syscall.ENOTDIR
 	}
 	for more := true; more; {
-		if err := t.goOn(false); err != nil {
+		if err := t.goOn(); err != nil {
 			return err
 		}
 		page, err := t.snapshot.List(t.ctx, node, after, 0, true)
@@ -145,7 +148,7 @@ func (t takeSource) Tree() frames.Tree { return t }
 
 func (t takeSource) Probe(p string, offset uint64) error {
 	if offset == 0 {
-		if err := t.goOn(true); err != nil {
+		if err := t.goOn(); err != nil {
 			return err
 		}
 	}

@@ -3,13 +3,14 @@ package console
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
+	"github.com/realmfs/realmfs/internal/take"
 )
 
 const (
@@ -101,7 +102,7 @@ func (c *checker) apply(l *link, shots []*shot, bases map[*shot]basis) {
 	}
 }
 
-// passUpUnsafe keeps a directory from being shown as ready above a shot whose takes are not. Its own verdict knows nothing of those.
+// passUpUnsafe keeps a directory from being shown as ready above a shot whose takes are not. Its own snapshot may be older than that shot's.
 func passUpUnsafe(shots []*shot) {
 	unsafeWithin := map[string]string{}
 	for _, s := range shots {
@@ -217,31 +218,44 @@ func judgeNewest(ctx context.Context, l *link, b basis, namesOnly bool) (_ *verd
 	return judge(ctx, s, namesOnly)
 }
 
-// errNamesOnly ends the check of takes where it would read frames.
-var errNamesOnly = errors.New("the frames are to be read later")
-
-// judge goes by the shot's takes if it has any, as the command does.
+// judge is take.Judge, as the command calls it.
 func judge(ctx context.Context, s subject, namesOnly bool) (_ *verdict, names uint64, _ error) {
 	pace := time.NewTicker(checkStep)
 	defer pace.Stop()
-	step := func(reading bool) error {
-		if reading && namesOnly {
-			return errNamesOnly
-		}
+	step := func() error {
 		<-pace.C
 		return ctx.Err()
 	}
-	found, err := verdictOnTakes(ctx, s, step)
-	if errors.Is(err, errNamesOnly) {
-		return nil, 0, nil
-	} else if err != nil || found != nil {
-		return found, 0, err
-	}
-	report, err := frames.Survey(newSnapshotTree(ctx, s), frames.Options{NamesOnly: namesOnly, GoOn: upTo(maxChecked, step)})
+	subject, err := judged(ctx, s, step)
 	if err != nil {
 		return nil, 0, err
-	} else if namesOnly && (report.Verdict != frames.Unfinished || report.LacksOnlyEmptied()) {
-		return nil, report.Names, nil
 	}
-	return &verdict{s.Sequence, report.Verdict, cmp.Or(slices.Concat(report.Faults(), report.Mixtures(), report.Unchecked)...)}, 0, nil
+	wish := take.Wish{Options: frames.Options{NamesOnly: namesOnly, GoOn: upTo(maxChecked, step)}}
+	found, err := take.Judge(ctx, subject, wish)
+	if err != nil {
+		return nil, 0, err
+	}
+	report := found.Report
+	switch isSettled := report.Verdict == frames.Unfinished && !report.LacksOnlyEmptied(); {
+	case namesOnly && !isSettled && (found.Review == nil || !found.Review.HasUnsafeTake()):
+		return nil, report.Names, nil
+	case found.Review == nil:
+		return &verdict{s.Sequence, report.Verdict, cmp.Or(slices.Concat(report.Faults(), report.Mixtures(), report.Unchecked)...)}, 0, nil
+	case !found.Ready():
+		return &verdict{s.Sequence, unsafe, found.Review.FirstFault()}, 0, nil
+	case !found.IsTakesOwn:
+		return &verdict{Sequence: s.Sequence, Kind: safe}, 0, nil
+	}
+	// The row stands for the whole shot. The frames of this snapshot's take have just been read.
+	wish.Whole, wish.EndsOnly = true, len(found.Review.LeftOut) == 0
+	whole, err := take.Judge(ctx, subject, wish)
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case whole.Ready():
+		return &verdict{Sequence: s.Sequence, Kind: safe}, 0, nil
+	case len(found.Review.LeftOut) == 0:
+		return &verdict{s.Sequence, unsafe, whole.Review.FirstFault()}, 0, nil
+	}
+	return &verdict{s.Sequence, partlySafe, fmt.Sprintf("Take %s is safe, but %s", s.OwnName(), whole.Review.FirstFault())}, 0, nil
 }

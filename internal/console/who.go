@@ -7,6 +7,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/process/users"
+	"github.com/realmfs/realmfs/internal/take"
 )
 
 // writer says who changed a frame's contents last. What was not recorded is empty.
@@ -35,7 +36,7 @@ func who(ctx context.Context, s subject) (any, error) {
 	if stamp.Take == 0 {
 		return w, nil
 	}
-	declared, err := takesOf(ctx, s, unpaced).Takes()
+	declared, err := take.NewReader(".", sourceOf(ctx, s, unpaced)).Takes()
 	w.Take = "@" + strconv.FormatUint(stamp.Take, 10)
 	for _, t := range declared {
 		if t.ID == stamp.Take {

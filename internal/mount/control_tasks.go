@@ -40,6 +40,7 @@ func (r controlled) BeginTask(live []uint64, options control.TaskOptions) (token
 		t.top.Path = "/" // A take's task is strict throughout.
 	}
 	t.origin.Tasks = append([]*client.Task{t.Task}, r.origin.Tasks...)
+	t.opened = newOpenedFiles(t.Take)
 	t.leader, t.isLaunched = caller.Open(r.caller.Pid), r.ownWalker().isLaunching(r.request)
 	if err := r.tasks.add(r.handle, t); err != nil {
 		if t.leader != nil {

@@ -76,6 +76,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if client.Errno(err) == syscall.ESTALE {
 		return fuse.ENOENT // It may only be outside the mount's subtrees for now, so the kernel must ask again.
 	}
+	if r.noteMissed(at) {
+		return fuse.ENOENT
+	}
 	*out = fuse.EntryOut{} // An answer without a node is an absence that the kernel may keep.
 	out.SetEntryTimeout(forever)
 	return fuse.OK

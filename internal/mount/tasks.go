@@ -79,6 +79,8 @@ type task struct {
 	refused  []string
 	bereft   bool    // It has been refused something because one of its snapshots is gone, or has lost data.
 	shown    []place // Where the kernel has been given its views.
+
+	opened *openedFiles
 }
 
 // source is a directory that a task binds: a view, or else a directory in a snapshot.

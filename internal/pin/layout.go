@@ -43,6 +43,7 @@ type item struct {
 	dir        *os.File // Of one that is pinned or live.
 	pinned     string   // The source of one that is pinned,
 	pinFailure error    // or why it has none.
+	source     string   // What is bound at its path.
 	inner      []*item  // Those for which this is the nearest item above.
 	merged     []*item  // Like inner, for the live ones in a live one. They need no binds.
 }
@@ -203,6 +204,7 @@ func (l *layout) show(m *mount, it *item) error {
 	if err != nil {
 		return fmt.Errorf("%q: %w", it.path, err)
 	}
+	it.source = source
 	bind := namespace.Bind{Source: it.path, Target: it.path, Recursive: source == "", Replaces: it == m.top}
 	if source == "" {
 		l.binds = append(l.binds, bind)

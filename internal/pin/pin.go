@@ -52,6 +52,8 @@ type Task struct {
 	FindSnapshot func(dir control.Subject, name string) (client.Snapshot, error)
 	// Tell gets remarks for the user.
 	Tell func(format string, args ...any)
+	// OnOpened, if set, gets the control.Opened files by their absolute paths, once the command has ended. It is not called if they are not all known.
+	OnOpened func([]control.Opened)
 }
 
 // Run returns how the command ended, once all its processes have. The error says that it did not run, in which case the status
@@ -85,6 +87,7 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	defer close(ended)
 	views := listener.ViewNames{GatePrefix: control.GatePrefix, LiveSuffix: control.Coverable}
 	status, err := s.run(l, namespace.Plan{Binds: l.binds, Dir: dir, Command: t.Command, Duties: l.duties, Views: views})
+	l.reportOpened()
 	return status, errors.Join(err, t.confirm(l))
 }
 

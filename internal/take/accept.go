@@ -82,7 +82,7 @@ func (a *acceptor) check(ctx context.Context) ([]candidate, error) {
 			if c.fault = a.faultOfRecord(c.file); c.fault == "" && names[c.Ino] > 1 { // An inode has room for one name's acceptance.
 				c.fault = Linked
 			}
-			if err := a.read(dir, c); err != nil {
+			if err := cmp.Or(a.mayAccept(dir, c), a.read(dir, c)); err != nil {
 				return c.failure(err)
 			}
 		}
@@ -146,6 +146,18 @@ func (a *acceptor) inBatches(ctx context.Context, candidates []candidate, visit 
 	})
 }
 
+// mayAccept finds out before the audit records an acceptance by hand that the mount would refuse it.
+func (a *acceptor) mayAccept(dir *os.File, c *candidate) error {
+	if !a.byHand || c.fault != "" {
+		return nil
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstatat(int(dir.Fd()), c.Name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil || int(stat.Uid) == os.Geteuid() {
+		return err
+	}
+	return unix.Faccessat(int(dir.Fd()), c.Name, unix.W_OK, unix.AT_EACCESS)
+}
+
 // read checks the contents of a file that has no fault so far. If they have changed since the look, accepting it will fail.
 func (a *acceptor) read(dir *os.File, c *candidate) error {
 	if c.fault != "" {
@@ -184,7 +196,7 @@ func (a *acceptor) accept(ctx context.Context, candidates []candidate) error {
 	return a.inBatches(ctx, candidates, func(dir *os.File, batch []candidate) error {
 		var files []control.Seen
 		for _, c := range batch {
-			acceptance := client.Acceptance{Receipt: c.take.receipt(c.path), ByHand: a.byHand, Shape: c.shape}
+			acceptance := client.Acceptance{Receipt: c.receipt(), ByHand: a.byHand, Shape: c.shape}
 			files = append(files, c.With(client.Provenance{Acceptance: acceptance}))
 		}
 		err := control.Accept(dir, files)

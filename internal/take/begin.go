@@ -1,6 +1,7 @@
 package take
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (s *Shot) Begin(ctx context.Context, r Request, shotSpelt string) (_ *Take,
 	}
 	b := &beginning{Take: t, shot: s}
 	defer func() { b.end(err) }()
-	if err := b.makeDir(Declarations); err != nil {
+	if err := b.makeDir(readsDir); err != nil {
 		return nil, err
 	}
 	for _, o := range t.Outputs { // They come first, so that an input around them has a place for each.
@@ -85,6 +86,8 @@ func (s *Shot) checkRepeated(begun *Take, r Request, shotSpelt string) error {
 		return fmt.Errorf("this job has begun it before, and %s", why)
 	case !slices.Equal(frames, begun.frames) || len(outputs) > 0 && !slices.Equal(outputs, begun.Outputs):
 		return errors.New("this job has begun it before, with other frames or outputs")
+	case r.Fixes != cmp.Or(begun.fixed, &Take{}).Name || !s.hasSameInputs(begun, r):
+		return errors.New("this job has begun it before, with other inputs or another --fixes")
 	}
 	return nil
 }
@@ -113,7 +116,7 @@ func (s *Shot) draw(r Request, all Takes, shotSpelt string) (_ *Take, err error)
 	case len(r.Inputs) > wire.MaxInputs:
 		return nil, fmt.Errorf("a take may have %d inputs: name directories further up", wire.MaxInputs)
 	}
-	t := &Take{Format: format, Name: r.Name, ID: newID(), Number: 1, Frames: r.Frames, Job: r.Job, Begun: time.Now().UTC(), UID: uint32(os.Geteuid())}
+	t := &Take{Format: format, Name: r.Name, ID: newID(), Number: 1, Frames: r.Frames, Job: r.Job, Begun: time.Now().UTC(), UID: uint32(os.Geteuid()), Records: true}
 	if len(all) > 0 {
 		t.Number = all[len(all)-1].Number + 1
 	}
@@ -224,8 +227,7 @@ func (b *beginning) addInput(ctx context.Context, tree pin.Tree, r Request) erro
 		}
 		return nil
 	}
-	// This comes before the pin. A take that begins between the two then makes this one outdated.
-	if input.Takes, err = b.takesIn(ctx, input, r); err != nil {
+	if err = b.noteSources(ctx, &input, r); err != nil {
 		return err
 	}
 	if input.Snapshot == "" {

@@ -3,7 +3,10 @@
 // A take is one job's attempt at some frames of a shot. Its declaration is the file SHOT/.takes/NAME, so snapshots,
 // rollbacks and copies carry it. Its tasks stamp their writes with its id, and one that succeeds accepts its files. The
 // stamp and the acceptance are in each file's inode, and any write clears the acceptance. A take is safe if every
-// declared file has it. The timeline keeps the pins of the inputs. There is no other state, and no table of tasks.
+// declared file has it. Each task leaves a record of the other takes' files that it has read (reads.go), and its frames are
+// outdated when those change. The timeline keeps the pins of the inputs. There is no other state.
+//
+// Judge (verdict.go) gives the one verdict that the commands and the console show.
 package take
 
 import (
@@ -48,9 +51,11 @@ type Take struct {
 	Begun     time.Time `json:"begun"`
 	UID       uint32    `json:"uid"`
 	Cancelled bool      `json:"cancelled,omitempty"`
+	Records   bool      `json:"records,omitempty"` // It was begun by a release whose tasks record what they read.
 
 	frames []int64 // Ascending.
 	fixed  *Take   // Nil if Fixes is 0, or if that take has gone.
+	home   string  // The way to its shot from the top of the tree that is judged, and a slash. It is empty if the shot is that top.
 }
 
 // Input is a directory that all the tasks see in the same state.
@@ -58,8 +63,10 @@ type Input struct {
 	Path     string `json:"path"`               // From the shot, since machines differ in their mount points.
 	Snapshot string `json:"snapshot,omitempty"` // Empty for a pin that is kept for the take.
 	Sequence uint64 `json:"sequence,string"`
-	// Takes has the names of those of the shot whose outputs it holds, unless Snapshot is a take's.
+	// Takes has the names of those of the shot whose outputs it holds.
 	Takes []string `json:"takes,omitempty"`
+	// Awaited has the frames in it that other takes had yet to deliver.
+	Awaited []Awaited `json:"awaited,omitempty"`
 }
 
 // Link is a symbolic link on the way to an input, with the target that it had when the take began.
@@ -183,10 +190,7 @@ func (t *Take) parts() []part {
 		return parts
 	}
 	for _, p := range t.fixed.parts() {
-		if slices.ContainsFunc(t.Outputs, p.isLike) {
-			_, p.frames = split(p.frames, t.frames)
-		}
-		if len(p.frames) > 0 {
+		if _, p.frames = p.splitBy(t); len(p.frames) > 0 {
 			parts = append(parts, p)
 		}
 	}

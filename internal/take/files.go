@@ -32,23 +32,32 @@ func (s Reader) look(p *part) ([]file, error) {
 	for i, frame := range p.frames {
 		files[i] = file{part: p, frame: frame, path: p.path(frame)}
 	}
+	return files, s.fill(files)
+}
+
+// fill sorts some files by their paths, which must differ, and lists them.
+func (s Reader) fill(files []file) error {
 	slices.SortFunc(files, func(a, b file) int { return strings.Compare(a.path, b.path) })
 	for rest := files; len(rest) > 0; {
 		dir, _ := path.Split(rest[0].path)
 		var names []string
-		for len(names) < len(rest) && strings.HasPrefix(rest[len(names)].path, dir) {
-			names = append(names, rest[len(names)].path[len(dir):])
+		for _, f := range rest {
+			in, name := path.Split(f.path)
+			if in != dir {
+				break
+			}
+			names = append(names, name)
 		}
 		found, err := s.source.Files(dir, names)
 		if err != nil && !isAbsent(err) {
-			return nil, err
+			return err
 		}
 		for i := range found {
 			rest[i].File = found[i]
 		}
 		rest = rest[len(names):]
 	}
-	return files, nil
+	return nil
 }
 
 func (s *Shot) inDir(way string, use func(*os.File) error) error {
@@ -97,6 +106,7 @@ const (
 	OtherStep   Fault = "last written by another step"
 	NotAccepted Fault = "not accepted"
 	OtherShape  Fault = "of another size or with other channels than the rest"
+	UsualShape  Fault = "of the commonest size and channels, which may be the wrong ones"
 )
 
 // These take a look at its contents, or at what a task has done.
@@ -106,11 +116,15 @@ const (
 	Unchecked Fault = "left by a task or a process that did not succeed, in a format that cannot be checked"
 	Rival     Fault = "written by another task meanwhile"
 	Linked    Fault = "a hard link to another frame"
+	Outdated  Fault = "outdated"
 )
 
 func (f file) isAccepted() bool {
-	return f.IsRegular && !f.Dirty && f.Acceptance.Receipt == f.take.receipt(f.path)
+	return f.IsRegular && !f.Dirty && f.Acceptance.Receipt == f.receipt()
 }
+
+// receipt returns the one that it has once its take has accepted it.
+func (f file) receipt() uint64 { return f.take.receipt(f.path[len(f.take.home):]) }
 
 // faultOfKind returns why nobody could accept the file, or "".
 func (f file) faultOfKind() Fault {

@@ -2,7 +2,6 @@ package take
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"os"
 
@@ -36,22 +35,6 @@ type Reader struct {
 
 // NewReader takes the shot's name for its errors.
 func NewReader(name string, source Source) Reader { return Reader{name, source} }
-
-// Progress returns the state of the newest take of each output, oldest first. It reads no frame.
-func (s Reader) Progress(ctx context.Context) (states []*Status, _ error) {
-	all, err := s.Takes()
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range all.newest() {
-		status, err := s.Judge(ctx, t, Records)
-		if err != nil {
-			return nil, err
-		}
-		states = append(states, status)
-	}
-	return states, nil
-}
 
 // mounted is the Source of a Shot.
 type mounted struct {
@@ -87,8 +70,12 @@ func (m mounted) Files(dir string, names []string) (found []control.File, err er
 	return found, err
 }
 
-func (m mounted) HasLosses(shards []realm.Shard) (bool, error) {
-	return control.HasLosses(m.shot.dir, shards)
+func (m mounted) HasLosses(shards []realm.Shard) (has bool, err error) {
+	err = m.shot.inDir(".", func(opened *os.File) error {
+		has, err = control.HasLosses(opened, shards)
+		return err
+	})
+	return has, err
 }
 
 func (m mounted) Tree() frames.Tree { return control.TreeAt(m.shot.dir) }

@@ -3,184 +3,206 @@ package take
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-// Review is the verdict on a shot in a snapshot.
+// Review is what the takes say of a directory.
 type Review struct {
 	Safe    bool      `json:"ready"`
 	Verdict string    `json:"verdict"` // "safe" or "unsafe".
 	Takes   []*Status `json:"takes"`
 	// Faults are further reasons why it is not safe.
 	Faults []string `json:"faults,omitempty"`
-	// LeftOut has the names of the newest takes of other outputs.
+	// LeftOut has the names of the newest takes of other outputs, in a take's own snapshot.
 	LeftOut []string `json:"left_out,omitempty"`
-
-	outdated Takes
 }
 
-// Wish is what a Review must find beyond safe takes.
-type Wish struct {
-	// Options are those of the survey. Besides, each output must have their Range, and each take must have begun after their Since.
-	frames.Options
-
-	Snapshot string // Its name in the shot's .snap. If that is a take's, the takes that share no output with that one are left out.
-	// ShotRange, if set, returns the frames.RangeAttribute that applies to the snapshot, or "". It stands in for Range, unless the snapshot is a take's.
-	ShotRange func() (string, error)
-	// Survey looks at the shot in the snapshot. It is nil only if the caller has had the files surveyed already.
-	Survey func(frames.Options) (*frames.Report, error)
-}
-
-// declaredRange returns nil if the shot has none.
-func (w Wish) declaredRange() (*frames.Set, error) {
-	if w.ShotRange == nil {
-		return nil, nil
-	}
-	declared, err := w.ShotRange()
-	if declared = strings.TrimSpace(declared); err != nil || declared == "" || strings.EqualFold(declared, frames.Ignore) {
-		return nil, err
-	}
-	return frames.ParseSet(declared)
-}
-
-// newest returns the newest take of each output that is not cancelled, oldest first. A fix has the outputs of what it fixes too.
-func (all Takes) newest() (newest Takes) {
-	seen := map[string]bool{}
-	for _, t := range slices.Backward(all) {
-		if t.Cancelled {
-			continue
-		}
-		known := len(seen)
-		for _, p := range t.parts() {
-			seen[p.Pattern] = true
-		}
-		if len(seen) > known {
-			newest = append(newest, t)
-		}
-	}
-	slices.Reverse(newest)
-	return newest
-}
-
-func (t *Take) sharesOutputWith(other *Take) bool {
-	theirs := other.parts()
-	return slices.ContainsFunc(t.parts(), func(p part) bool {
-		return slices.ContainsFunc(theirs, func(q part) bool { return p.isLike(q.Output) })
-	})
-}
-
-// Review judges a shot in a snapshot by the newest take of each output, and then the rest of it. The result is nil if no take has a say.
-func (s Reader) Review(ctx context.Context, wish Wish) (*Review, error) {
-	all, err := s.Takes()
-	if err != nil {
-		return nil, err
-	}
-	r, err := s.reviewTakes(ctx, all, wish)
-	if err != nil || r == nil || !r.Safe || wish.Survey == nil {
-		return r, err
-	}
-	if err := s.reviewRest(ctx, r, all, wish); err != nil {
-		return nil, err
-	}
-	r.conclude()
-	return r, nil
-}
-
-func (s Reader) reviewTakes(ctx context.Context, all Takes, wish Wish) (_ *Review, err error) {
-	judged, own := all.newest(), all.Named(wish.Snapshot)
-	if len(judged) == 0 {
-		return s.reviewCancelled(ctx, all)
-	}
-	r := &Review{Safe: true, Verdict: "safe"}
-	if own != nil {
-		judged, r.LeftOut = judged.around(own)
-	} else if wish.Range == nil {
-		if wish.Range, err = wish.declaredRange(); err != nil {
-			return nil, err
-		}
-	}
-	for _, t := range judged {
-		status, err := s.Judge(ctx, t, Contents)
-		if err != nil {
-			return nil, err
-		}
-		r.Takes, r.Safe = append(r.Takes, status), r.Safe && status.Safe
-		if r.Faults = append(r.Faults, t.lacking(wish.Range)...); !t.Begun.After(wish.Since) {
-			r.Faults = append(r.Faults, fmt.Sprintf("take %q began before --since", t.Name))
-		}
-		if faults := all.outdated(t); own == nil && len(faults) > 0 {
-			r.Faults, r.outdated = append(r.Faults, faults...), append(r.outdated, t)
-		}
-	}
-	r.conclude()
-	return r, nil
-}
-
-func (r *Review) conclude() {
-	if !r.Safe || len(r.Faults) > 0 {
+func (r *Review) add(status *Status) {
+	r.Takes = append(r.Takes, status)
+	if !status.Safe {
 		r.Safe, r.Verdict = false, "unsafe"
 	}
+	if !status.Safe && status.Shot != "" && filepath.IsLocal(status.Shot) {
+		r.refuse("the shot %q in it is not safe: %s", status.Shot, status.FirstFault())
+	}
+}
+
+func (r *Review) refuse(format string, args ...any) {
+	r.Safe, r.Verdict, r.Faults = false, "unsafe", append(r.Faults, fmt.Sprintf(format, args...))
+}
+
+// addRest takes the survey of the files that no take declares.
+func (r *Review) addRest(report *frames.Report, mayBeMixed bool) {
+	for _, lack := range report.Lacks(mayBeMixed) {
+		r.refuse("no take declares %s", lack)
+	}
+	if report.Partial {
+		r.refuse("too many of its files are in no take for all to be checked")
+	}
+}
+
+// HasUnsafeTake reports whether any take is not safe by itself.
+func (r *Review) HasUnsafeTake() bool {
+	return slices.ContainsFunc(r.Takes, func(s *Status) bool { return !s.Safe })
 }
 
 // FirstFault returns "" if it is safe.
 func (r *Review) FirstFault() string {
 	for _, status := range r.Takes {
-		if status.Void != "" {
-			return fmt.Sprintf("take %s: %s", status.Name, status.Void)
+		if status.Safe {
+			continue
+		} else if status.Shot == "" {
+			return status.FirstFault()
 		}
-		if len(status.Problems) > 0 {
-			p := status.Problems[0]
-			return fmt.Sprintf("take %s: %s %s: %s", p.Take, p.Output, p.Frames, p.Fault)
-		}
+		return fmt.Sprintf("in %s, %s", status.Shot, status.FirstFault())
 	}
 	return cmp.Or(r.Faults...)
 }
 
-// around returns a take with those that share an output with it, and the names of the rest.
-func (all Takes) around(own *Take) (related Takes, others []string) {
-	related = Takes{own}
-	for _, t := range all {
-		if !t.sharesOutputWith(own) {
-			others = append(others, t.Name)
-		} else if !slices.Contains(t.history(), own) {
-			related = append(related, t)
-		}
+// review judges each job for those of its files that are in the subject.
+func (j *judgement) review(ctx context.Context) (*Review, error) {
+	r := &Review{Safe: true, Verdict: "safe", Takes: []*Status{}}
+	for _, fault := range j.faults {
+		r.refuse("%s", fault)
 	}
-	return related, others
+	err := j.reviewJobs(ctx, r)
+	if errors.Is(err, fs.ErrPermission) {
+		r.refuse("it is unchecked: %v", err)
+		return r, nil
+	}
+	return r, err
 }
 
-// lacking tells of the first output that does not have all the wanted frames, as with a test of every tenth.
-func (t *Take) lacking(wanted *frames.Set) []string {
-	if wanted == nil {
-		return nil
-	}
-	has := map[string]int64{}
-	for _, p := range t.parts() {
-		for _, frame := range p.frames {
-			if wanted.Runs().Has(frame) {
-				has[p.Pattern]++
-			}
+func (j *judgement) reviewJobs(ctx context.Context, r *Review) error {
+	shots, all, own := slices.Sorted(maps.Keys(j.shots)), j.takes().jobs(), j.ownTake()
+	if own != nil && !slices.ContainsFunc(all, func(job *job) bool { return job.newest.root() == own.root() }) {
+		if err := j.addStatus(ctx, r, own, own.parts()); err != nil {
+			return err
 		}
 	}
-	var count int64
-	for _, run := range wanted.Runs() {
-		count += run[1] - run[0] + 1
+	var judged []part
+	for _, job := range all {
+		t, parts := job.newest, within(job.parts, j.dir)
+		if len(parts) == 0 {
+			continue
+		} else if own != nil && t.home == j.dir && !job.sharesSequenceWith(own.parts()) {
+			r.LeftOut = append(r.LeftOut, t.Name)
+			continue
+		}
+		if err := j.addStatus(ctx, r, t, parts); err != nil {
+			return err
+		}
+		if later := job.replacedInPartBy(all); later != nil {
+			r.refuse("take %q does not have all of the frames %s for %s, and is no fix of take %q: the two are mixed until you replace all of that one, or cancel it",
+				later.Name, t.root().Frames, parts[0].Pattern, t.Name)
+		}
+		if judged = append(judged, parts...); !t.Begun.After(j.Since) {
+			r.refuse("take %q began before --since", t.Name)
+		}
 	}
-	for _, p := range t.parts() {
-		if has[p.Pattern] != count {
-			return []string{fmt.Sprintf("take %q does not have all of the frames %s for %s", t.Name, wanted, p.Pattern)}
+	for _, sequence := range sequences(judged) {
+		j.reviewSequence(r, sequence, own != nil)
+	}
+	for _, prefix := range shots {
+		if err := j.reviewCancelled(ctx, r, j.shots[prefix]); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// HasProblemIn reports whether a take is void, or is outdated or lacks files in an output whose pattern has some prefix.
-func (r *Review) HasProblemIn(prefix string) bool {
-	return slices.ContainsFunc(r.outdated, func(t *Take) bool { return t.writesIn(prefix) }) || slices.ContainsFunc(r.Takes, func(s *Status) bool {
-		return s.Void != "" || slices.ContainsFunc(s.Problems, func(p Problem) bool { return strings.HasPrefix(p.Output, prefix) })
-	})
+// ownTake returns the one whose snapshot is judged, or nil.
+func (j *judgement) ownTake() *Take {
+	if s := j.subject.Snapshot; !j.Whole && s.Dir == j.subject.Ino {
+		return j.shots[j.dir].Named(s.Name)
+	}
+	return nil
+}
+
+func (j *judgement) addStatus(ctx context.Context, r *Review, t *Take, parts []part) error {
+	depth := Contents
+	if j.NamesOnly || j.EndsOnly || !r.Safe {
+		depth = Records
+	}
+	status, err := j.status(ctx, t, parts, depth)
+	if err != nil {
+		return err
+	}
+	if t.home != j.dir {
+		status.Shot, err = filepath.Rel("/"+j.dir, "/"+t.home)
+	}
+	r.add(status)
+	return err
+}
+
+// reviewSequence holds the jobs that share one against each other, and against the range. A take's own snapshot need not have the shot's.
+func (j *judgement) reviewSequence(r *Review, parts []part, isTakesOwn bool) {
+	last := parts[len(parts)-1]
+	for _, p := range parts {
+		if a, b := j.shapes[outputOf{p.take, p.Output}], j.shapes[outputOf{last.take, last.Output}]; a != 0 && b != 0 && a != b && p.take.root() != last.take.root() {
+			r.refuse("the takes %q and %q differ in the size or the channels of %s", p.take.Name, last.take.Name, p.Pattern)
+			break
+		}
+	}
+	wanted := j.ranges[last.take.home]
+	if wanted == nil || isTakesOwn && last.take.home == j.dir && j.Range == nil {
+		return
+	}
+	var lacking int64
+	for _, run := range wanted.Runs() {
+		lacking += run[1] - run[0] + 1
+	}
+	for _, p := range parts {
+		for _, frame := range p.frames {
+			if wanted.Runs().Has(frame) {
+				lacking--
+			}
+		}
+	}
+	if lacking != 0 {
+		r.refuse("take %q does not have all of the frames %s for %s", last.take.Name, wanted, last.Pattern)
+	}
+}
+
+// reviewCancelled lets a shot that has no take but cancelled ones be judged as any other,
+// unless one of them has left a file that it never accepted. That may be a whole checkpoint.
+func (j *judgement) reviewCancelled(ctx context.Context, r *Review, all Takes) error {
+	if slices.ContainsFunc(all, func(t *Take) bool { return !t.Cancelled }) {
+		return nil
+	}
+	for _, t := range all {
+		files, err := j.lookAtAll(ctx, within(t.own(), j.dir))
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(files, func(f file) bool { return f.Stamp.Take == t.ID && !f.isAccepted() }); i >= 0 {
+			r.refuse("take %q has left files that no task has accepted, such as %q", t.Name, files[i].path[len(t.home):])
+			return j.addStatus(ctx, r, t, nil)
+		}
+	}
+	return nil
+}
+
+// Progress returns the state of each job to which any of a shot's files belongs, oldest first. It reads no frame.
+func (s Reader) Progress(ctx context.Context) (states []*Status, _ error) {
+	t := s.tree()
+	all, err := t.load("")
+	if err != nil {
+		return nil, err
+	}
+	for _, job := range all.jobs() {
+		status, err := t.status(ctx, job.newest, job.parts, Records)
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, status)
+	}
+	return states, nil
 }

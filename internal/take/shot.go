@@ -28,6 +28,8 @@ const (
 	Declarations = frames.TakesDir
 	// maxDeclaration bounds what is read of one.
 	maxDeclaration = 4 << 20
+	// maxText bounds what is read of any file in Declarations.
+	maxText = 256 << 20
 )
 
 // ErrNoTake means that a shot has none of some name.
@@ -111,9 +113,12 @@ func isAbsent(err error) bool {
 type Takes []*Take
 
 // Takes fails if any declaration cannot be read, since that may be the newest.
-func (s Reader) Takes() (Takes, error) {
-	names, err := s.source.Names(Declarations)
-	if errors.Is(err, syscall.ENOENT) {
+func (s Reader) Takes() (Takes, error) { return s.takesIn("") }
+
+// takesIn is Takes for a shot that has some way to it, which ends in a slash.
+func (s Reader) takesIn(home string) (Takes, error) {
+	names, err := s.source.Names(home + Declarations)
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -121,11 +126,11 @@ func (s Reader) Takes() (Takes, error) {
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") })
 	all, failures := make(Takes, len(names)), make([]error, len(names))
 	_ = each(context.Background(), len(names), func(i int) error { // The first name's failure is the one to report.
-		all[i], failures[i] = s.read(names[i])
+		all[i], failures[i] = s.read(home, names[i])
 		return nil
 	})
 	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
-		return nil, fmt.Errorf("%q is not a sound declaration of a take: %w", s.name+"/"+Declarations+"/"+names[i], failures[i])
+		return nil, fmt.Errorf("%q is not a sound declaration of a take: %w", path.Join(s.name, home, Declarations, names[i]), failures[i])
 	}
 	slices.SortFunc(all, compareAge)
 	for i, t := range all {
@@ -134,10 +139,10 @@ func (s Reader) Takes() (Takes, error) {
 	return all, nil
 }
 
-func (s Reader) read(name string) (*Take, error) {
-	t := &Take{}
+func (s Reader) read(home, name string) (*Take, error) {
+	t := &Take{home: home}
 	decode := func(file io.Reader) error { return json.NewDecoder(io.LimitReader(file, maxDeclaration)).Decode(t) }
-	if err := s.source.ReadFile(Declarations+"/"+name, decode); err != nil {
+	if err := s.source.ReadFile(home+Declarations+"/"+name, decode); err != nil {
 		return nil, err
 	} else if t.Name != name {
 		return nil, fmt.Errorf("it is that of %q, under another name", t.Name)
@@ -196,10 +201,7 @@ func (all Takes) checkCurrent(parts []part) error {
 			return fmt.Errorf("take %q has been cancelled", p.take.Name)
 		}
 		for _, later := range all[slices.Index(all, p.take)+1:] {
-			if later.Cancelled || !slices.ContainsFunc(later.Outputs, p.isLike) {
-				continue
-			}
-			if shared, _ := split(p.frames, later.frames); len(shared) > 0 {
+			if shared, _ := p.splitBy(later); !later.Cancelled && len(shared) > 0 {
 				return fmt.Errorf("take %q has replaced take %q for %s", later.Name, p.take.Name, p.path(shared[0]))
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"syscall"
 	"time"
@@ -23,21 +24,33 @@ const (
 	waitPoll = time.Second
 )
 
-var errNotDue = errors.New("a file is not accepted, or the snapshot exists")
+var (
+	errNotDue     = errors.New("a file is not accepted, or the snapshot exists")
+	errCannotTake = errors.New("cannot take the snapshot")
+)
 
-// Conclude takes the snapshot of a take that has become safe, and of any fix of it that has. It returns their names.
-func (s *Shot) Conclude(ctx context.Context, changed *Take) (taken []string, _ error) {
+// Conclude takes the snapshot of a take that has become safe, and of any fix of it that has. It returns
+// their names, and a remark on each that it cannot take. The files stay accepted in any case.
+func (s *Shot) Conclude(ctx context.Context, changed *Take) (taken, remarks []string) {
+	note := func(err error) {
+		if _, isOver := errors.AsType[Over](err); isOver {
+			remarks = append(remarks, err.Error())
+		} else if err != nil {
+			remarks = append(remarks, err.Error()+"; 'realmfs take wait' tries again")
+		}
+	}
 	all, err := s.Takes()
+	note(err)
 	for _, t := range all {
 		if Takes(t.history()).withID(changed.ID) == nil {
 			continue
 		}
-		isNew, failure := s.conclude(ctx, t)
-		if err = errors.Join(err, failure); isNew {
+		isNew, err := s.conclude(ctx, t)
+		if note(err); isNew {
 			taken = append(taken, t.Name)
 		}
 	}
-	return taken, err
+	return taken, remarks
 }
 
 func (s *Shot) conclude(ctx context.Context, t *Take) (isNew bool, _ error) {
@@ -51,17 +64,27 @@ func (s *Shot) conclude(ctx context.Context, t *Take) (isNew bool, _ error) {
 	}
 	draft, err := control.OpenDraft(s.self(), t.Name, 0)
 	if err != nil {
-		return false, fmt.Errorf("cannot take the snapshot %q: %w", t.Name, err)
+		return false, fmt.Errorf("%w %q: %w", errCannotTake, t.Name, err)
 	}
 	defer draft.Close()
-	if status, err := s.judgeIn(ctx, draft.Snapshot, t); err != nil || !status.Safe {
+	if status, err := s.judgeIn(ctx, draft.Snapshot, t); err != nil {
 		return false, err
+	} else if !status.Safe {
+		return false, status.over()
 	}
 	// Another task may have got there first.
 	if err = draft.Keep(); err != nil && !errors.Is(err, syscall.EEXIST) {
 		return false, fmt.Errorf("cannot name the snapshot %q: %w", t.Name, err)
 	}
 	return err == nil, nil
+}
+
+// over returns nil unless the take's tasks cannot make it safe, since they would read the same again.
+func (s *Status) over() error {
+	if s.Outdated == "" {
+		return nil
+	}
+	return Over{errors.New(s.Outdated)}
 }
 
 // snapshotOf returns the shot's own snapshot that has a take's name.
@@ -126,19 +149,13 @@ func (s *Shot) judgeIn(ctx context.Context, snapshot client.Snapshot, t *Take) (
 	if err != nil {
 		return nil, err
 	} else if then := all.withID(t.ID); then != nil {
-		return in.Judge(ctx, then, Records)
+		return in.Status(ctx, then, all)
 	}
 	return &Status{Name: t.Name, Frames: t.Frames, Void: "the snapshot does not have that take", Problems: []Problem{}}, nil
 }
 
-// HasSnapshot reports whether the shot has one under a take's name.
-func (s *Shot) HasSnapshot(t *Take) (bool, error) {
-	_, exists, err := s.snapshotOf(t)
-	return exists, err
-}
-
 // Wait returns the verdict on a take in its snapshot, once that exists. It takes the snapshot itself if the last task
-// has not. It fails at once if the take can no longer become safe, and gives context.DeadlineExceeded
+// has not. It fails at once if the take can no longer become safe, and gives Late
 // after a look that has ended past the deadline, unless that is zero.
 func (s *Shot) Wait(ctx context.Context, name string, deadline time.Time) (*Status, error) {
 	for id := uint64(0); ; {
@@ -149,7 +166,16 @@ func (s *Shot) Wait(ctx context.Context, name string, deadline time.Time) (*Stat
 			return nil, err
 		}
 		id = t.ID
-		if _, err := s.conclude(ctx, t); err != nil && !errors.Is(err, syscall.ESTALE) { // A draft goes with a fence or a remount.
+		_, err = s.conclude(ctx, t)
+		var denied error
+		if errors.Is(err, errCannotTake) && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) { // The last task will.
+			var status *Status
+			denied = err
+			if status, err = s.Status(ctx, t, all); err == nil {
+				err = status.over()
+			}
+		}
+		if err != nil && !errors.Is(err, syscall.ESTALE) { // A draft goes with a fence or a remount.
 			return nil, err
 		}
 		switch snapshot, exists, err := s.snapshotOf(t); {
@@ -158,7 +184,7 @@ func (s *Shot) Wait(ctx context.Context, name string, deadline time.Time) (*Stat
 		case t.whyVoid() != "":
 			return nil, Over{errors.New(t.whyVoid())}
 		case exists:
-			return s.judgeIn(ctx, snapshot, t)
+			return s.judgeOwn(ctx, snapshot, t)
 		}
 		if err := s.checkReplaced(ctx, t, all); err != nil {
 			return nil, err
@@ -168,11 +194,20 @@ func (s *Shot) Wait(ctx context.Context, name string, deadline time.Time) (*Stat
 			pause = min(pause, time.Until(deadline))
 		}
 		if pause <= 0 {
-			return nil, context.DeadlineExceeded
+			return nil, Late{denied}
 		} else if err := wire.Sleep(ctx, pause); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// judgeOwn is judgeIn for the snapshot that has the take's name. The error may be Stale.
+func (s *Shot) judgeOwn(ctx context.Context, snapshot client.Snapshot, t *Take) (*Status, error) {
+	status, err := s.judgeIn(ctx, snapshot, t)
+	if err != nil {
+		return nil, err
+	}
+	return status, s.checkFresh(ctx, snapshot, t)
 }
 
 // checkReplaced fails if a take lacks a file for which none of its tasks could start.
@@ -197,3 +232,10 @@ func (s *Shot) checkReplaced(ctx context.Context, t *Take, all Takes) error {
 
 // Over is the error of a wait for a take that can never become safe.
 type Over struct{ error }
+
+// Late is the error of a wait that has passed its deadline.
+type Late struct {
+	Denied error // It is set if every file is accepted, and the caller may not take the snapshot.
+}
+
+func (Late) Error() string { return "the take has no snapshot yet" }

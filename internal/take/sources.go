@@ -2,73 +2,125 @@ package take
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-// A comp reads the frames of other takes of its shot. It is only as good as those were, and is outdated with them.
+// A comp reads the frames of other takes. If those have not all been delivered, it is told so as early as can be:
+// when it begins if its input is plainly for those frames, and otherwise when a task reads or misses one.
 
-// takesIn returns Input.Takes. It fails if one of them is not safe in the state that the input shows.
-// An input that has the whole shot in it says nothing of what the tasks read, and has none.
-func (b *beginning) takesIn(ctx context.Context, input Input, r Request) (names []string, _ error) {
-	if input.Path == "." || !filepath.IsLocal(input.Path) {
-		return nil, nil
-	}
-	shot := b.shot
+// Awaited is some frames of another take that an input lacks.
+type Awaited struct {
+	Take    string `json:"take"`
+	ID      uint64 `json:"id,string"`
+	Shot    string `json:"shot"` // From the reader's.
+	Pattern string `json:"pattern"`
+	Frames  string `json:"frames"`
+}
+
+// noteSources fills in an input's Takes and Awaited, from the shots at and above it. It fails if a take is not safe there,
+// unless the input is a take's snapshot or has some of the new take's own outputs, as a scene's directory may.
+func (b *beginning) noteSources(ctx context.Context, input *Input, r Request) error {
+	dir := path.Join(b.shot.path, input.Path)
+	var snapshot client.Snapshot
 	if input.Snapshot != "" {
-		snapshot, err := r.FindSnapshot(control.Subject{Dir: shot.path}, input.Snapshot)
-		if errors.Is(err, syscall.ENOENT) { // It does not hold the declarations.
-			return nil, nil
-		} else if err != nil {
-			return nil, err
+		var err error
+		if snapshot, err = r.FindSnapshot(control.Subject{Dir: dir}, input.Snapshot); err != nil {
+			return nil // The pin meets the same error.
 		}
-		if shot, err = shot.In(snapshot); err != nil {
-			return nil, err
-		}
-		defer shot.Close()
 	}
-	all, err := shot.Takes()
-	if err != nil || all.Named(input.Snapshot) != nil {
-		return nil, err
+	subject, release, err := Mounted(dir, snapshot)
+	if err != nil {
+		return err
 	}
-	for _, source := range all.newest() {
-		if !source.writesIn(input.Path+"/") || source.sharesOutputWith(b.Take) {
+	defer release()
+	j := newJudgement(subject, Wish{})
+	if err := j.loadAncestors(); err != nil {
+		return err
+	} else if _, err := j.load(j.dir); err != nil {
+		return err
+	}
+	all := j.takes()
+	mayLack := all.Named(input.Snapshot) != nil || slices.ContainsFunc(b.Outputs, func(o Output) bool {
+		return strings.HasPrefix(path.Join(b.shot.path, o.Pattern), dir+"/")
+	})
+	for _, job := range all.jobs() {
+		source, parts := job.newest, within(job.parts, j.dir)
+		shot, err := filepath.Rel(b.shot.path, path.Join(j.name, source.home))
+		if err != nil {
+			return err
+		} else if len(parts) == 0 || shot == "." && b.sharesSequenceWith(parts) {
 			continue
 		}
-		status, err := shot.Judge(ctx, source, Records)
+		awaited, err := j.awaited(ctx, parts, shot)
+		if err != nil {
+			return err
+		} else if len(awaited) > 0 && !mayLack {
+			return fmt.Errorf("it has frames of take %q, which is not safe there: begin after 'realmfs take wait', or name a take's snapshot, as DIR@TAKE", source.Name)
+		}
+		if input.Awaited = append(input.Awaited, awaited...); shot == "." {
+			input.Takes = append(input.Takes, source.Name)
+		}
+	}
+	return nil
+}
+
+// sharesSequenceWith takes parts of the same shot, whatever tree they were found in.
+func (t *Take) sharesSequenceWith(parts []part) bool {
+	own := &job{parts: t.parts()}
+	return slices.ContainsFunc(parts, func(p part) bool { return own.sharesSequenceWith([]part{{t, p.Output, p.frames}}) })
+}
+
+// awaited returns those of some frames that their takes have not accepted.
+func (t *tree) awaited(ctx context.Context, parts []part, shot string) (all []Awaited, _ error) {
+	for _, p := range parts {
+		files, err := t.lookAtAll(ctx, []part{p})
 		if err != nil {
 			return nil, err
-		} else if !status.Safe {
-			return nil, fmt.Errorf("it has frames of take %q, which is not safe there: begin after 'realmfs take wait', or name a take's snapshot, as DIR@TAKE", source.Name)
 		}
-		names = append(names, source.Name)
+		var lacking []int64
+		for _, f := range files {
+			if !f.isAccepted() {
+				lacking = append(lacking, f.frame)
+			}
+		}
+		if slices.Sort(lacking); len(lacking) > 0 {
+			all = append(all, Awaited{p.take.Name, p.take.ID, shot, p.Pattern, formatFrames(lacking)})
+		}
 	}
-	return names, nil
+	return all, nil
 }
 
-// writesIn reports whether the pattern of any output has a prefix.
-func (t *Take) writesIn(prefix string) bool {
-	return slices.ContainsFunc(t.parts(), func(p part) bool { return strings.HasPrefix(p.Pattern, prefix) })
-}
-
-// outdated tells of the shot's takes that a take has read, where those are no longer the newest.
-func (all Takes) outdated(t *Take) (faults []string) {
-	newest := all.newest()
-	for _, each := range t.history() {
-		for _, input := range each.Inputs {
-			for _, name := range append([]string{input.Snapshot}, input.Takes...) {
-				source := all.Named(name)
-				if source != nil && !strings.HasPrefix(input.Path, "..") && !slices.Contains(newest, source) && !source.sharesOutputWith(t) {
-					faults = append(faults, fmt.Sprintf("take %q is outdated: it has read take %q, which is no longer the newest", each.Name, source.Name))
-				}
+// awaitedFrom returns the name of the take that had yet to deliver a file which a task has opened or missed, or "".
+func (t *Take) awaitedFrom(way string, f control.Opened) string {
+	for _, input := range t.Inputs {
+		for _, a := range input.Awaited {
+			if local, has := a.has(way, f.IsMissing); has && f.Receipt != (&Take{ID: a.ID}).receipt(local) {
+				return a.Take
 			}
 		}
 	}
-	return faults
+	return ""
+}
+
+// has also returns the path from the other take's shot. What is missing may be a frame's own directory.
+func (a Awaited) has(way string, isMissing bool) (local string, _ bool) {
+	depth := strings.Count(way, "/") + 1
+	names := strings.Split(path.Join(a.Shot, a.Pattern), "/")
+	if len(names) < depth || len(names) > depth && !isMissing {
+		return "", false
+	}
+	frame, found := frames.Output(path.Join(names[:depth]...)).Frame(way)
+	if !found {
+		return "", false
+	}
+	lacking, err := frames.ParseSet(a.Frames)
+	return frames.Output(a.Pattern).Path(frame), err == nil && lacking.Runs().Has(frame)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -16,7 +17,8 @@ import (
 // Status is the verdict on one take.
 type Status struct {
 	Name   string `json:"name"`
-	Frames string `json:"frames"` // With those of the takes that it fixes.
+	Shot   string `json:"shot,omitempty"` // The way to its shot, if another directory is judged.
+	Frames string `json:"frames"`         // With those of the takes that it fixes.
 	Fixes  string `json:"fixes,omitempty"`
 	Safe   bool   `json:"safe"`
 	// Void says why no task can make it safe. Its files are then not looked at.
@@ -26,6 +28,20 @@ type Status struct {
 	ByHand   int       `json:"by_hand"`
 	Requeue  string    `json:"requeue"` // The frames that have a problem, as --frames takes them.
 	Problems []Problem `json:"problems"`
+	// Outdated says why some frames are, and how to go on. Their tasks would only read the same again.
+	Outdated string `json:"outdated,omitempty"`
+}
+
+// FirstFault returns "" if the take is safe.
+func (s *Status) FirstFault() string {
+	switch {
+	case s.Void != "":
+		return fmt.Sprintf("take %s: %s", s.Name, s.Void)
+	case s.Outdated != "" || len(s.Problems) == 0:
+		return s.Outdated
+	}
+	p := s.Problems[0]
+	return fmt.Sprintf("take %s: %s %s: %s", p.Take, p.Output, p.Frames, p.Fault)
 }
 
 // Problem is the frames of one output that have the same fault.
@@ -89,32 +105,48 @@ func (t *Take) whyVoid() string {
 	return ""
 }
 
-// Judge returns the verdict on one of the shot's takes. A live shot is not read at one instant.
-func (s Reader) Judge(ctx context.Context, t *Take, depth Depth) (*Status, error) {
-	history := t.history()
-	status := &Status{Name: t.Name, Frames: history[len(history)-1].Frames, Void: t.whyVoid(), Problems: []Problem{}}
-	if t.fixed != nil {
-		status.Fixes = t.fixed.Name
+// Status returns the verdict on one of the shot's takes, for all the files that it declares or keeps. It reads no frame,
+// and a live shot is not read at one instant.
+func (s Reader) Status(ctx context.Context, t *Take, all Takes) (*Status, error) {
+	tree := s.tree()
+	tree.shots[""] = all
+	return tree.status(ctx, t, t.parts(), Records)
+}
+
+// status judges some files of a take, of the takes that it fixes, or of their other fixes.
+func (t *tree) status(ctx context.Context, of *Take, parts []part, depth Depth) (*Status, error) {
+	status := &Status{Name: of.Name, Frames: of.root().Frames, Void: of.whyVoid(), Problems: []Problem{}}
+	if of.fixed != nil {
+		status.Fixes = of.fixed.Name
+	}
+	for _, p := range parts {
+		status.Void = cmp.Or(status.Void, p.take.whyVoid())
 	}
 	if status.Void != "" {
 		return status, nil
 	}
 	var found problems
-	shards := map[realm.Shard]bool{}
-	err := s.eachOutput(ctx, t, func(files []file, mu *sync.Mutex) error {
-		usual := usualShape(files)
+	shards, made := map[realm.Shard]bool{}, map[writer][]slot{}
+	err := t.eachSequence(ctx, parts, func(files []file, mu *sync.Mutex) error {
+		usual, differ := usualShape(files)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, f := range files {
-			fault := f.fault(usual)
+			fault := f.fault(usual, differ)
 			found.add(f, fault)
 			status.count(f, fault)
-			shards[realm.Ino(f.Ino).Shard()] = true
+			shards[realm.Ino(f.Ino).Shard()], t.shapes[outputOf{f.take, f.Output}] = true, usual
+			if w := writerOf(f); fault == "" && w.take != nil {
+				made[w] = append(made[w], slot{f.part, f.frame})
+			}
 		}
 		return nil
 	})
+	if err == nil {
+		status.Outdated, err = t.findOutdated(ctx, made, &found)
+	}
 	if err == nil && len(found.frames) == 0 {
-		err = s.findLosses(ctx, t, depth, shards, &found)
+		err = t.findLosses(ctx, parts, depth, shards, &found)
 	}
 	if err != nil {
 		return nil, err
@@ -126,22 +158,43 @@ func (s Reader) Judge(ctx context.Context, t *Take, depth Depth) (*Status, error
 	return status, nil
 }
 
+// slot is a declared file's place.
+type slot struct {
+	*part
+	frame int64
+}
+
+// findOutdated adds the files of the tasks that are, and returns Status.Outdated.
+func (t *tree) findOutdated(ctx context.Context, made map[writer][]slot, found *problems) (string, error) {
+	why, err := t.outdated(ctx, slices.Collect(maps.Keys(made)))
+	var first slot
+	var reason string
+	for w, fault := range why {
+		for _, s := range made[w] {
+			found.add(file{part: s.part, frame: s.frame}, Outdated)
+			if reason == "" || cmp.Or(cmp.Compare(s.frame, first.frame), cmp.Compare(s.Pattern, first.Pattern)) < 0 {
+				first, reason = s, fault
+			}
+		}
+	}
+	if reason == "" {
+		return "", err
+	}
+	return fmt.Sprintf("take %q is outdated: %s; render those frames as a fix that names its inputs with --input", first.take.Name, reason), nil
+}
+
 func (s *Status) count(f file, fault Fault) {
 	if s.Files++; fault == "" && f.Acceptance.ByHand {
 		s.ByHand++
 	}
 }
 
-// eachOutput visits the files of each output, whichever takes have them. The visits run side by side, and get a lock to share.
-func (s Reader) eachOutput(ctx context.Context, t *Take, visit func([]file, *sync.Mutex) error) error {
-	byPattern := map[string][]part{}
-	for _, p := range t.parts() {
-		byPattern[p.Pattern] = append(byPattern[p.Pattern], p)
-	}
-	outputs := slices.Collect(maps.Values(byPattern))
+// eachSequence visits the files of each, whichever takes have them. The visits run side by side, and get a lock to share.
+func (s Reader) eachSequence(ctx context.Context, parts []part, visit func([]file, *sync.Mutex) error) error {
+	all := sequences(parts)
 	var mu sync.Mutex
-	return each(ctx, len(outputs), func(i int) error {
-		files, err := s.lookAtAll(ctx, outputs[i])
+	return each(ctx, len(all), func(i int) error {
+		files, err := s.lookAtAll(ctx, all[i])
 		if err != nil {
 			return err
 		}
@@ -150,7 +203,8 @@ func (s Reader) eachOutput(ctx context.Context, t *Take, visit func([]file, *syn
 }
 
 // fault returns "" if the file counts for its take. One that is open does, for as long as its contents are those that were accepted.
-func (f file) fault(usualShape uint32) Fault {
+// If the shapes in its sequence differ, none counts, since the majority may be wrong.
+func (f file) fault(usualShape uint32, shapesDiffer bool) Fault {
 	switch {
 	case !f.isAccepted() && f.Size > 0 && f.IsRegular && !f.Dirty: // That it is open may be old news.
 		return cmp.Or(f.faultOfOrigin(), f.faultOfKind(), NotAccepted)
@@ -158,12 +212,14 @@ func (f file) fault(usualShape uint32) Fault {
 		return f.faultOfKind()
 	case f.Acceptance.Shape != usualShape:
 		return OtherShape
+	case shapesDiffer:
+		return UsualShape
 	}
 	return ""
 }
 
 // usualShape returns the one that most of the accepted files have. Of equals it takes the one that gets there first.
-func usualShape(files []file) (most uint32) {
+func usualShape(files []file) (most uint32, differ bool) {
 	counts := map[uint32]int{}
 	for _, f := range files {
 		if !f.isAccepted() {
@@ -174,16 +230,16 @@ func usualShape(files []file) (most uint32) {
 			most = shape
 		}
 	}
-	return most
+	return most, len(counts) > 1
 }
 
 // findLosses adds the files of which an operator has given up a part. It fails if the depth finds any other unreadable.
-func (s Reader) findLosses(ctx context.Context, t *Take, depth Depth, shards map[realm.Shard]bool, found *problems) error {
+func (s Reader) findLosses(ctx context.Context, parts []part, depth Depth, shards map[realm.Shard]bool, found *problems) error {
 	hasLosses, err := s.source.HasLosses(slices.Collect(maps.Keys(shards)))
 	if err != nil || !hasLosses && depth == Records {
 		return err
 	}
-	return s.eachOutput(ctx, t, func(files []file, mu *sync.Mutex) error {
+	return s.eachSequence(ctx, parts, func(files []file, mu *sync.Mutex) error {
 		return each(ctx, len(files), func(i int) error {
 			err := s.readThrough(files[i], hasLosses, depth)
 			if errors.Is(err, frames.ErrGivenUp) {

@@ -55,26 +55,29 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 		return 0, err
 	}
 	t.OnLeave = func() { a.hasLeftovers = true }
+	record := &recording{shot: shot, writer: writer{begun, a.task}, tell: t.Tell}
+	defer record.Wait()
+	t.OnOpened = record.begin
 	status, err := t.pinned(shot, begun, a.task).Run()
-	if status != 0 || err != nil {
-		return status, err
+	if status != 0 || err != nil || record.undelivered != nil {
+		return status, errors.Join(err, record.undelivered)
 	}
 	if err := t.checkStill(shot, begun); err != nil {
 		return 0, err
 	}
 	candidates, err := a.check(ctx)
-	if err == nil {
+	if record.Wait(); err == nil {
 		err = a.accept(ctx, candidates)
 	}
 	if err != nil || len(a.parts) == 0 {
 		return 0, err
 	}
-	taken, err := shot.Conclude(ctx, begun)
+	taken, remarks := shot.Conclude(ctx, begun)
 	for _, name := range taken {
 		t.Tell("take %q is safe to review in %q", name, path.Join(t.Shot, ".snap", name))
 	}
-	if err != nil { // The frames are accepted, so the task has done its job.
-		t.Tell("%v; 'realmfs take wait' tries again", err)
+	for _, remark := range remarks { // The frames are accepted, so the task has done its job.
+		t.Tell("%s", remark)
 	}
 	return 0, nil
 }
@@ -97,7 +100,7 @@ func (t Task) prepare(ctx context.Context, shot *Shot) (*Take, *acceptor, error)
 		return nil, nil, err
 	}
 	files, err := shot.lookAtAll(ctx, parts)
-	a := &acceptor{shot: shot, parts: parts, task: newID(), before: map[string]control.File{}}
+	a := &acceptor{shot: shot, parts: parts, task: newTaskID(t.Frames == ""), before: map[string]control.File{}}
 	for _, f := range files {
 		a.before[f.path] = f.File
 	}

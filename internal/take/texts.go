@@ -43,7 +43,7 @@ func (t *texts) list(dir string, files []control.File) {
 	t.byPath = listed
 }
 
-// read returns a file's first maxDeclaration bytes, as they were at the latest listing or later.
+// read returns a file's first maxText bytes, as they were at the latest listing or later.
 func (t *texts) read(path string, open func() (*os.File, error)) ([]byte, error) {
 	t.mu.Lock()
 	listed := t.byPath[path]
@@ -78,6 +78,6 @@ func readOnce(file *os.File) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	rest, err := io.ReadAll(io.LimitReader(file, maxDeclaration-int64(n)))
+	rest, err := io.ReadAll(io.LimitReader(file, maxText-int64(n)))
 	return append(first, rest...), err
 }

@@ -35,6 +35,7 @@ class Status:
     requeue: str
     problems: list[Problem]
     snapshot: pathlib.Path | None
+    outdated: str | None = None  # Why some frames are. Those take a fix with new inputs.
 
     def __bool__(self) -> bool:
         return self.safe
@@ -44,7 +45,7 @@ class Status:
         problems = [Problem(p["output"], p["take"], p["step"], p["frames"], p["fault"]) for p in report["problems"] or []]
         snapshot = pathlib.Path(report["snapshot"]) if "snapshot" in report else None
         return cls(report["name"], report["frames"], report["safe"], report.get("void"),
-                   report["files"], report["accepted"], report["requeue"], problems, snapshot)
+                   report["files"], report["accepted"], report["requeue"], problems, snapshot, report.get("outdated"))
 
 
 def begin(shot: Path, name: str, frames: str, *, outputs: Sequence[str] = (), inputs: Sequence[Path] = (),

@@ -36,7 +36,7 @@ export function findings(report, sequences) {
   ];
   return [
     ...lines("p.says-missing", [...report.not_begun.map((dir) => `${dir} has a frame range, and no frames.`), ...report.emptied, ...report.bad_stills]),
-    ...shown.map((s) => sequenceBox(s, axis, report.pictures && s.pictures)),
+    ...shown.map((s) => sequenceBox(s, axis, report.pictures && s.pictures, !report.takes)),
     ...lines("p.dim", [...remarks.filter(Boolean), ...report.unchecked, ...report.other_open.map((file) => `${file}: also being written`)]),
     ...lines("p.dim.small", report.left_out.map((line) => `Left out: ${line}.`)),
     ...lines("p.dim.small", (report.takes ? [] : report.notes).map((line) => `Note: ${line}.`)),
@@ -45,7 +45,8 @@ export function findings(report, sequences) {
 
 const span = ([first, last], dash = "–") => (first === last ? `${first}` : `${first}${dash}${last}`);
 
-function sequenceBox(sequence, axis, hasPictures) {
+/** Under takes it offers no lists of frames to render, since those have their own. */
+function sequenceBox(sequence, axis, hasPictures, hasLists) {
   const facts = [
     (sequence.wanted.length > 1 ? sequence.range : span(sequence.wanted[0])) + (sequence.range_known ? "" : "?"),
     count(sequence.frames, "frame"),
@@ -63,7 +64,7 @@ function sequenceBox(sequence, axis, hasPictures) {
     hasPictures ? filmstrip(sequence) : "",
     strip(sequence, axis),
     element("div.bar", null, ...words),
-    element("div.lists", null, missing && copyable("Missing", missing), all !== missing ? copyable("All to render", all) : ""));
+    hasLists ? element("div.lists", null, missing && copyable("Missing", missing), all !== missing ? copyable("All to render", all) : "") : "");
 }
 
 /** Returns runs of frames as farms take them, such as 1003-1005,1010. */

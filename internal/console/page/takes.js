@@ -5,16 +5,17 @@ import { copyable } from "./strips.js";
 const liveEvery = 3000;
 const maxProblems = 20;
 
-function takeBox({ name, frames, fixes, void: whyVoid, files, accepted, by_hand: byHand, problems, requeue }, label) {
+function takeBox({ name, shot, frames, fixes, void: whyVoid, files, accepted, by_hand: byHand, problems, requeue, outdated }, label) {
   const progress = whyVoid ?? `${accepted.toLocaleString("en")} of ${count(files, "file")} accepted${byHand ? `, ${byHand} by hand` : ""}`;
   const problem = (p) => element("p.says-open.small", null, `${p.output} ${p.frames}: ${p.fault}`);
   return element("div.take", null,
     element("div.heading", null,
       element("strong", null, name),
-      element("span.dim.grow", null, [`frames ${frames}`, fixes && `fixes ${fixes}`, progress].filter(Boolean).join(" · ")),
+      element("span.dim.grow", null, [shot && `of ${shot}`, `frames ${frames}`, fixes && `fixes ${fixes}`, progress].filter(Boolean).join(" · ")),
       whyVoid ? "" : element("progress", { max: files, value: accepted, ariaLabel: "Accepted" })),
     ...problems.slice(0, maxProblems).map(problem),
     problems.length > maxProblems ? note(`And ${count(problems.length - maxProblems, "more line")}.`) : "",
+    outdated ? element("p.says-missing", null, `But ${outdated}.`) : "",
     requeue ? copyable(label, requeue) : "");
 }
 

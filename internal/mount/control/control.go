@@ -249,6 +249,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
 	case opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask:
 		err = serveTask(in, &out, dir)
+	case opOpened:
+		err = serveOpened(in, &out, dir)
 	case opFiles, opAccept, opSetProvenance, opPinInput, opChangeTake, opHasLosses, opTasksBelow:
 		err = serveTake(in, &out, dir)
 	case opProgress, opFetch:

@@ -165,6 +165,7 @@ func (visitor) BeginTask([]uint64, TaskOptions) (uint64, string, error) { return
 func (visitor) Pin(uint64, uint64, []uint64) (string, error)            { return "", syscall.ENOSYS }
 func (visitor) NewView(uint64, string, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error               { return syscall.ENOSYS }
+func (visitor) Opened(uint64, string, int) ([]Opened, error)            { return nil, syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                         { return Verdict{}, syscall.ENOSYS }
 
 func (visitor) Past(uint64, uint64, uint64, int) ([]client.Snapshot, bool, error) {

@@ -129,8 +129,19 @@ func (m *message) setFiles(page client.Page) error {
 	return nil
 }
 
-// listFiles returns some of the entries that follow a name, in order.
-func listFiles(dir *os.File, after string, limit int) (files []File, more bool, _ error) {
+// listFiles returns some of the entries that follow a name, in order. It asks again
+// if a file has gone while it was being listed, since a rename may have put another under its name.
+func listFiles(dir *os.File, after string, limit int) (files []File, more bool, err error) {
+	const tries = 10
+	for range tries {
+		if files, more, err = listFilesOnce(dir, after, limit); !slices.ContainsFunc(files, func(f File) bool { return f.Ino == 0 }) {
+			break
+		}
+	}
+	return files, more, err
+}
+
+func listFilesOnce(dir *os.File, after string, limit int) (files []File, more bool, _ error) {
 	var out message
 	in := message{Operation: opFiles, Name: []byte(after), Take: takeFields{Limit: limit}}
 	if err := sendProved(dir, in, func(in message) error { return send(dir, in, &out) }); err != nil {

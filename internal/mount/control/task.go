@@ -28,7 +28,7 @@ const (
 )
 
 var taskOperations = []operation{
-	opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask,
+	opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask, opOpened,
 }
 
 // Backing says what a view shows under the names that have not been added to it. The zero value refuses them.
@@ -116,6 +116,7 @@ type TaskHost interface {
 	NoteTask(token uint64) error
 	MapGroups(token uint64, pidfd int) error
 	EndTask(token uint64) (Verdict, error)
+	Opened(token uint64, source string, from int) ([]Opened, error)
 }
 
 func serveTask(in message, out *message, host TaskHost) (err error) {

@@ -67,9 +67,6 @@ func (s *survey) noteSkipped(d *directory) {
 				s.report.noteUnchecked(path.Join(d.path, shape), "it may be a pass, and no temporary files", false)
 			}
 		}
-		if entry.Name == TakesDir && entry.isDir() {
-			s.report.Shots = append(s.report.Shots, d.path)
-		}
 		if p := path.Join(d.path, entry.Name); entry.isDir() {
 			s.leaveOut(p+"/", entry.why)
 		} else {

@@ -5,27 +5,44 @@ import (
 	"strings"
 )
 
-// Declared reports whether a path from a shot is left to its takes.
-type Declared func(path string) bool
+// asBeyond is why a survey leaves out a frame that is named like a take's.
+const asBeyond = "outside the range, and in no take"
 
-// declared is what a survey leaves to one shot's takes.
-type declared struct {
+// Declared is what a survey leaves to one shot's takes. Paths start at the shot.
+type Declared struct {
+	// Has reports whether the takes answer for a file, which may be one of an earlier snapshot.
+	Has func(path string, mtime int64) bool
+	// Outputs are the sequences that they write in. Those may have other frames too.
+	Outputs []Output
+
 	prefix string // The shot's path and a slash, or "" for the top.
-	has    Declared
 }
 
-func (r rules) isDeclared(path string) bool {
-	return slices.ContainsFunc(r.declared, func(d declared) bool { return d.has(strings.TrimPrefix(path, d.prefix)) })
+func (r rules) isDeclared(path string, entry Entry) bool {
+	return slices.ContainsFunc(r.declared, func(d Declared) bool { return d.Has(strings.TrimPrefix(path, d.prefix), entry.Mtime) })
 }
 
-// noteTakes adds to a directory's rules, if it is a shot.
+// isBeyond reports whether an undeclared file is in a take's sequence, and no frame to judge: it is outside the range, or in the past.
+func (r rules) isBeyond(path string) bool {
+	for _, d := range r.declared {
+		for _, o := range d.Outputs {
+			if frame, found := o.Frame(strings.TrimPrefix(path, d.prefix)); found && (r.isPast || r.wanted != nil && !r.wanted.runs.Has(frame)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// noteTakes adds to a directory's rules, if it is a shot or the top.
 func (s *survey) noteTakes(d *directory) error {
-	if s.Takes == nil || d.hidden || !d.now.hasDir(TakesDir) {
+	if s.Takes == nil || d.hidden || d.path != "." && !d.now.hasDir(TakesDir) {
 		return nil
 	}
-	has, err := s.Takes(d.path, d.rules.wanted)
-	if has != nil {
-		d.rules.declared = append(slices.Clip(d.rules.declared), declared{strings.TrimPrefix(d.path+"/", "./"), has})
+	declared, err := s.Takes(d.path, d.rules.wanted)
+	if declared != nil {
+		declared.prefix = strings.TrimPrefix(d.path+"/", "./")
+		d.rules.declared = append(slices.Clip(d.rules.declared), *declared)
 	}
 	return err
 }

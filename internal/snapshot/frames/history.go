@@ -59,6 +59,7 @@ func (s *survey) listEarlier(snapshot Snapshot, dir string, r rules) (*listing, 
 	if err != nil {
 		return &listing{}, s.excuse(snapshot, dir, err)
 	}
+	r.isPast = true
 	l.classify(dir, r, nil)
 	return l, nil
 }

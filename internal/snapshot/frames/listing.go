@@ -67,7 +67,7 @@ func (l *listing) classify(dir string, r rules, held []Entry) {
 	var files []*member
 	pending, named := held, map[string]bool{}
 	add := func(entry Entry, isPending bool) {
-		if !named[entry.Name] && !r.ignore.match(path.Join(dir, entry.Name)) && !r.isDeclared(path.Join(dir, entry.Name)) {
+		if p := path.Join(dir, entry.Name); !named[entry.Name] && !r.ignore.match(p) && !r.isDeclared(p, entry) && !r.isBeyond(p) {
 			files, named[entry.Name] = append(files, newMember(dir, entry, isPending)), true
 		}
 	}
@@ -77,9 +77,11 @@ func (l *listing) classify(dir string, r rules, held []Entry) {
 		case r.ignore.match(p):
 			l.skipped = append(l.skipped, skipped{entry, asIgnored})
 			continue
-		case !entry.isDir() && r.isDeclared(p), final != "" && r.isDeclared(path.Join(dir, final)):
+		case !entry.isDir() && r.isDeclared(p, entry), final != "" && r.isDeclared(path.Join(dir, final), entry):
 			l.hasDeclared = true
 			continue
+		case !entry.isDir() && r.isBeyond(p):
+			l.skipped = append(l.skipped, skipped{entry, asBeyond})
 		case entry.isDir() && !hidden:
 			l.subdirs = append(l.subdirs, entry)
 		case final != "" && !entry.isDir():

@@ -120,8 +120,6 @@ type Report struct {
 	OtherOpen []string `json:"other_open"`
 	// Notes say what was assumed, and what cannot be known. They do not change the verdict.
 	Notes []string `json:"notes"`
-	// Shots lists the directories that have TakesDir. A survey knows nothing of what those say.
-	Shots []string `json:"-"`
 
 	lasting   string // The first line of Unchecked that is about no temporary file.
 	trustable bool   // Options.Trust can settle a line of Unchecked.

@@ -85,7 +85,8 @@ func (p Patterns) match(file string) bool {
 type rules struct {
 	wanted   *Set // It is nil if the range is unknown.
 	ignore   Patterns
-	declared []declared
+	declared []Declared
+	isPast   bool // They are applied to an earlier snapshot.
 	// ownRange and leftOut say what a directory below the top has in its own RangeAttribute.
 	ownRange, leftOut bool
 }

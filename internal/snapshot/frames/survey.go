@@ -33,8 +33,8 @@ type Options struct {
 	NamesOnly bool
 	// EndsOnly reads no more of a frame than its format calls for, so the survey may miss data that the cluster has lost.
 	EndsOnly bool
-	// Takes, if set, is told of each directory that has TakesDir, with its range or nil. The survey leaves out what it returns, if that is not nil.
-	Takes func(dir string, wanted *Set) (Declared, error)
+	// Takes, if set, is told of the top and of each directory that has TakesDir, with its range or nil. The survey leaves out what it returns, if that is not nil.
+	Takes func(dir string, wanted *Set) (*Declared, error)
 	// GoOn, if set, is told how many names have been seen, before each page and each
 	// frame is read. An error from it ends the survey.
 	GoOn func(names uint64) error

@@ -1,0 +1,192 @@
+package take
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+// Each task leaves a record of what it has read, whether or not it succeeds. The stamps of its frames lead there:
+//
+//	SHOT/.takes/.reads/TAKE-TASK        JSON of type reads. The names are the two ids, in 16 hexadecimal digits each.
+//	SHOT/.takes/.reads/TAKE-TASK.none   Empty. The task has read nothing that can outdate it.
+//
+// A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount was replaced
+// meanwhile, or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
+
+const (
+	readsDir = Declarations + "/.reads"
+	noReads  = ".none"
+)
+
+// reads is what one task has read.
+type reads struct {
+	Files []read `json:"files,omitempty"`
+	// BuildsOn has the other tasks of its take whose files it has read, as a denoiser does.
+	BuildsOn []uint64 `json:"builds_on,omitempty"`
+}
+
+// read is a file that is, or may become, another take's.
+type read struct {
+	Path     string `json:"path"`           // From the shot.
+	Version  uint64 `json:"version,string"` // 0 if it was missing.
+	Accepted bool   `json:"accepted,omitempty"`
+}
+
+// writer is one task.
+type writer struct {
+	take *Take
+	task uint64
+}
+
+func (w writer) record() string {
+	return fmt.Sprintf("%s%s/%016x-%016x", w.take.home, readsDir, w.take.ID, w.task)
+}
+
+// newTaskID returns an even one for a process that serves many tasks, since that may deliver a frame twice.
+func newTaskID(servesMany bool) uint64 {
+	if servesMany {
+		return newID() - 1
+	}
+	return newID()
+}
+
+// version stands for a file's contents, in any snapshot, clone or copy. Stored records depend on it.
+// It goes by the mtime only if the stamp cannot tell, so that to touch a frame outdates nothing.
+func version(f control.Opened) uint64 {
+	if f.IsMissing {
+		return 0
+	} else if f.Receipt != 0 && !f.ByHand && f.Task%2 == 1 {
+		f.Mtime = 0
+	}
+	return digest(fmt.Sprint(f.Take, f.Task, f.Size, f.Mtime))
+}
+
+func (f file) version() uint64 {
+	return version(control.Opened{
+		IsMissing: f.Ino == 0, Size: f.Size, Mtime: f.Mtime, TakeTask: f.Stamp.TakeTask, Receipt: f.Acceptance.Receipt, ByHand: f.Acceptance.ByHand,
+	})
+}
+
+// readsOf sorts out what a task has opened. The error says that it has read, or missed, a frame that another take had yet to deliver.
+func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered error) {
+	shots := map[string]Takes{}
+	for _, f := range opened {
+		absolute := snapshotStep.ReplaceAllString(f.Path, "$1")
+		way, err := filepath.Rel(s.path, absolute)
+		switch {
+		case err != nil, strings.Contains(absolute, "/"+Declarations+"/"):
+			continue
+		case f.Take == t.ID:
+			r.BuildsOn = append(r.BuildsOn, f.Task)
+			continue
+		case slices.ContainsFunc(t.history(), func(own *Take) bool { return own.declares(way) }): // Or two fixes would outdate each other.
+			continue
+		}
+		owner := t.awaitedFrom(way, f)
+		if owner == "" && f.Take != 0 && f.Receipt == 0 {
+			owner = declarerOf(absolute, shots)
+		}
+		if owner != "" && undelivered == nil {
+			undelivered = fmt.Errorf("the command has read or missed %q, which take %q had not delivered when this take got its inputs: "+
+				"after 'realmfs take wait' for that one, begin a new take, or a fix with --input", way, owner)
+		}
+		if owner != "" || f.Take != 0 || f.Receipt != 0 || filepath.IsLocal(way) {
+			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0})
+		}
+	}
+	return r, undelivered
+}
+
+// declarerOf returns the name of the newest take that declares an absolute path, or "". It takes the shots that it has looked at.
+func declarerOf(file string, shots map[string]Takes) string {
+	for dir := filepath.Dir(file); dir != "/"; dir = filepath.Dir(dir) {
+		if _, known := shots[dir]; !known {
+			shots[dir] = takesAt(dir)
+		}
+		for _, t := range slices.Backward(shots[dir]) {
+			if t.declares(file[len(dir)+1:]) {
+				return t.Name
+			}
+		}
+	}
+	return ""
+}
+
+// recording stores a task's record while its files are being checked. It must be waited for before they are accepted.
+type recording struct {
+	sync.WaitGroup
+	writer
+
+	shot        *Shot
+	tell        func(format string, args ...any)
+	undelivered error // See readsOf.
+}
+
+func (r *recording) begin(opened []control.Opened) {
+	var all reads
+	all, r.undelivered = r.shot.readsOf(r.take, opened)
+	r.Go(func() {
+		if err := r.shot.record(r.writer, all); err != nil {
+			r.tell("what the command has read cannot be recorded, so any change to a take in its inputs will outdate its frames: %v", err)
+		}
+	})
+}
+
+// record stores a task's reads. It makes no declarations' directory, since a rollback may have removed that.
+func (s *Shot) record(w writer, r reads) error {
+	err := s.writeRecord(w.record(), r)
+	if errors.Is(err, syscall.ENOENT) {
+		if all, _ := s.Takes(); all.withID(w.take.ID) == nil {
+			return nil
+		} else if err = (&beginning{shot: s}).makeDir(readsDir); err == nil { // An earlier release has begun the take.
+			err = s.writeRecord(w.record(), r)
+		}
+	}
+	return err
+}
+
+// writeRecord needs no temporary name, since a part of the text counts as no record.
+func (s *Shot) writeRecord(name string, r reads) error {
+	isEmpty := len(r.Files)+len(r.BuildsOn) == 0
+	if isEmpty {
+		name += noReads
+	}
+	file, err := s.open(name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
+		return err
+	} else if isEmpty {
+		return file.Close()
+	}
+	return errors.Join(file.Chmod(0o644), json.NewEncoder(file).Encode(r), file.Close()) // Other users judge it, whatever the umask.
+}
+
+// readRecord returns nil for one that is not whole.
+func (s Reader) readRecord(name string) (r *reads, _ error) {
+	err := s.source.ReadFile(name, func(file io.Reader) error {
+		text, err := io.ReadAll(io.LimitReader(file, maxText))
+		if json.Unmarshal(text, &r) != nil {
+			r = nil
+		}
+		return err
+	})
+	return r, err
+}
+
+// writerOf returns the task that has made an accepted file. It has no take if a person has vouched for the file instead.
+func writerOf(f file) writer {
+	if f.Stamp.Take == f.take.ID && !f.Acceptance.ByHand {
+		return writer{f.take, f.Stamp.Task}
+	}
+	return writer{}
+}

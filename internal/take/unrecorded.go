@@ -1,0 +1,80 @@
+package take
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A task that has left no record may have read any file of its inputs. Its frames stand only
+// if the declarations and the files' times show that no other take has changed any of those.
+
+// whyMayBeOutdated returns "" if they do.
+func (t *tree) whyMayBeOutdated(ctx context.Context, reader *Take) (string, error) {
+	for _, input := range reader.Inputs {
+		at := path.Join(reader.home, input.Path)
+		// Earlier releases have promised that an input around the whole shot reads no take.
+		if isAround := strings.Trim(input.Path, "./") == ""; !t.holds(at) || isAround && !reader.Records {
+			continue
+		}
+		if err := t.loadAbove(at + "/"); err != nil {
+			return "", err
+		}
+		source, err := t.changedIn(ctx, reader, input)
+		if err != nil {
+			return "", err
+		} else if source != "" {
+			return fmt.Sprintf("what it has read was not recorded, and its input %q may not have take %q as that is now", input.Path, source), nil
+		}
+	}
+	return "", nil
+}
+
+// changedIn returns the name of a take that has, or may have, changed in an input since that was pinned, or "".
+func (t *tree) changedIn(ctx context.Context, reader *Take, input Input) (string, error) {
+	prefix, pinned := prefixOf(path.Join(reader.home, input.Path)), reader.pinned(input)
+	var listed Takes
+	for i, name := range append([]string{input.Snapshot}, input.Takes...) {
+		source := t.shots[reader.home].Named(name)
+		if listed = append(listed, source.history()...); source == nil && i > 0 || source != nil && source.Cancelled {
+			return name, nil
+		}
+	}
+	all, own := t.takes(), &job{parts: reader.parts()}
+	for i, source := range all {
+		parts := within(source.own(), prefix)
+		if len(parts) == 0 || own.sharesSequenceWith(parts) {
+			continue
+		}
+		replaces := slices.ContainsFunc(all[:i], func(older *Take) bool {
+			return slices.ContainsFunc(parts, func(p part) bool { shared, _ := p.splitBy(older); return len(shared) > 0 })
+		})
+		isLater := source.Begun.After(pinned)
+		if isLater && !replaces { // Its files were not there to be read.
+			continue
+		}
+		// A named snapshot may be of any age, so only the names that the input has noted can vouch for it.
+		isUnknown := isLater || input.Snapshot != "" && !slices.Contains(listed, source) && (replaces || len(listed) == 0)
+		files, err := t.lookAtAll(ctx, parts)
+		if err != nil {
+			return "", err
+		}
+		if slices.ContainsFunc(files, func(f file) bool {
+			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isUnknown || f.Mtime > pinned.UnixNano())
+		}) {
+			return source.Name, nil
+		}
+	}
+	return "", nil
+}
+
+// pinned returns a time at which an input had its state. A fix may have that from the take that it fixes.
+func (t *Take) pinned(input Input) time.Time {
+	for t.fixed != nil && slices.ContainsFunc(t.fixed.Inputs, func(other Input) bool { return other.Sequence == input.Sequence }) {
+		t = t.fixed
+	}
+	return t.Begun
+}
