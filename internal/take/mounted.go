@@ -35,6 +35,7 @@ func Mounted(dir string, snapshot client.Snapshot) (_ Subject, release func(), e
 	}
 	s := Subject{Name: resolved, Snapshot: snapshot}
 	var below unix.Stat_t
+	var heldBelow *Shot
 	isHeld := snapshot.Sequence != 0
 	for at, child := resolved, ""; child != "/"; at, child = path.Dir(at), path.Base(at) {
 		live, stat, err := openWay(at)
@@ -47,7 +48,8 @@ func Mounted(dir string, snapshot client.Snapshot) (_ Subject, release func(), e
 		if isHeld = isHeld && below.Ino != snapshot.Dir; isHeld {
 			in, err := live.inWay(snapshot, stat.Ino)
 			if isHeld = err == nil; isHeld {
-				opened, above = append(opened, in), Ancestor{child, in.source, true, child != "" && !in.leadsTo(child, below.Ino)}
+				above = Ancestor{child, in.source, true, child != "" && !in.leadsTo(child, heldBelow)}
+				opened, heldBelow = append(opened, in), in
 			} else if child == "" || !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.EACCES) {
 				return Subject{}, nil, err
 			}
@@ -88,7 +90,7 @@ func (s *Shot) inWay(snapshot client.Snapshot, ino uint64) (*Shot, error) {
 	return newShot(s.path+"/"+way, dir), nil
 }
 
-func (s *Shot) leadsTo(name string, ino uint64) bool {
-	var stat unix.Stat_t
-	return unix.Fstatat(int(s.dir.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && stat.Ino == ino
+func (s *Shot) leadsTo(name string, dir *Shot) bool {
+	var found, wanted unix.Stat_t
+	return errors.Join(unix.Fstatat(int(s.dir.Fd()), name, &found, unix.AT_SYMLINK_NOFOLLOW), unix.Fstat(int(dir.dir.Fd()), &wanted)) == nil && found.Ino == wanted.Ino
 }

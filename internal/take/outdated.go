@@ -114,6 +114,9 @@ func (t *tree) filesRead(records map[writer]*reads) (map[string]file, error) {
 // whyOutdated returns "" if all that a task has read still stands. A file that no take has accepted or declares outdates nothing.
 func (t *tree) whyOutdated(w writer, r *reads, now map[string]file) (string, error) {
 	for _, read := range r.Files {
+		if read.Undelivered {
+			return fmt.Sprintf("it has read or missed %s before that was delivered", read.Path), nil
+		}
 		f, isHeld := now[path.Join(w.take.home, read.Path)]
 		isSame := f.version() == read.Version
 		if !isHeld || isSame && f.Stamp.Take == 0 && f.Acceptance.Receipt == 0 {

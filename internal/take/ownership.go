@@ -139,9 +139,9 @@ func (all Takes) jobs() (jobs []*job) {
 	return jobs
 }
 
-// sharesSequenceWith reports whether any of the job's files are in a sequence with any of some others.
-func (j *job) sharesSequenceWith(others []part) bool {
-	return slices.ContainsFunc(j.parts, func(p part) bool { return slices.ContainsFunc(others, p.sharesSequenceWith) })
+// shareSequence reports whether any of some files are in a sequence with any of some others.
+func shareSequence(some, others []part) bool {
+	return slices.ContainsFunc(some, func(p part) bool { return slices.ContainsFunc(others, p.sharesSequenceWith) })
 }
 
 // replacedInPartBy returns a take of another job that has some of the files which this one has declared, or nil.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // Each task leaves a record of what it has read, whether or not it succeeds. The stamps of its frames lead there:
@@ -41,6 +42,8 @@ type read struct {
 	Path     string `json:"path"`           // From the shot.
 	Version  uint64 `json:"version,string"` // 0 if it was missing.
 	Accepted bool   `json:"accepted,omitempty"`
+	// Undelivered says that a take had yet to deliver it. That has failed the task, whose frames a retry may skip.
+	Undelivered bool `json:"undelivered,omitempty"`
 }
 
 // writer is one task.
@@ -102,7 +105,7 @@ func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered e
 				"after 'realmfs take wait' for that one, begin a new take, or a fix with --input", way, owner)
 		}
 		if owner != "" || f.Take != 0 || f.Receipt != 0 || filepath.IsLocal(way) {
-			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0})
+			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0, owner != ""})
 		}
 	}
 	return r, undelivered
@@ -171,7 +174,7 @@ func (s *Shot) writeRecord(name string, r reads) error {
 	return errors.Join(file.Chmod(0o644), json.NewEncoder(file).Encode(r), file.Close()) // Other users judge it, whatever the umask.
 }
 
-// readRecord returns nil for one that is not whole.
+// readRecord returns nil for one that is not whole, or that the cluster has lost.
 func (s Reader) readRecord(name string) (r *reads, _ error) {
 	err := s.source.ReadFile(name, func(file io.Reader) error {
 		text, err := io.ReadAll(io.LimitReader(file, maxText))
@@ -180,6 +183,9 @@ func (s Reader) readRecord(name string) (r *reads, _ error) {
 		}
 		return err
 	})
+	if errors.Is(err, syscall.EIO) || errors.Is(err, frames.ErrGivenUp) {
+		return nil, nil
+	}
 	return r, err
 }
 

@@ -92,7 +92,7 @@ func (j *judgement) reviewJobs(ctx context.Context, r *Review) error {
 		t, parts := job.newest, within(job.parts, j.dir)
 		if len(parts) == 0 {
 			continue
-		} else if own != nil && t.home == j.dir && !job.sharesSequenceWith(own.parts()) {
+		} else if own != nil && t.home == j.dir && !shareSequence(slices.Concat(job.parts, t.parts()), own.parts()) {
 			r.LeftOut = append(r.LeftOut, t.Name)
 			continue
 		}

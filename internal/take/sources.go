@@ -74,8 +74,8 @@ func (b *beginning) noteSources(ctx context.Context, input *Input, r Request) er
 
 // sharesSequenceWith takes parts of the same shot, whatever tree they were found in.
 func (t *Take) sharesSequenceWith(parts []part) bool {
-	own := &job{parts: t.parts()}
-	return slices.ContainsFunc(parts, func(p part) bool { return own.sharesSequenceWith([]part{{t, p.Output, p.frames}}) })
+	own := t.parts()
+	return slices.ContainsFunc(parts, func(p part) bool { return shareSequence(own, []part{{t, p.Output, p.frames}}) })
 }
 
 // awaited returns those of some frames that their takes have not accepted.

@@ -3,14 +3,14 @@ package take
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // A snapshot never changes, and a frame may be requeued or copied in after its take's snapshot was taken.
@@ -73,11 +73,13 @@ func (s *Shot) isAlsoIn(snapshot *Shot, now, then file) (bool, error) {
 		return false, nil
 	}
 	before, err := snapshot.sumOf(then.path)
-	if err != nil {
+	if errors.Is(err, frames.ErrGivenUp) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	after, err := s.sumOf(now.path)
-	if isAbsent(err) {
+	if isAbsent(err) || errors.Is(err, frames.ErrGivenUp) {
 		return true, nil
 	} else if err != nil || after == before {
 		return true, err
@@ -88,12 +90,10 @@ func (s *Shot) isAlsoIn(snapshot *Shot, now, then file) (bool, error) {
 }
 
 func (s *Shot) sumOf(way string) (string, error) {
-	file, err := s.open(way, unix.O_NONBLOCK)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
 	hash := sha256.New()
-	_, err = io.Copy(hash, file)
+	err := s.source.Tree().Read(way, func(f frames.File) error {
+		_, err := io.Copy(hash, io.NewSectionReader(f, 0, f.Size))
+		return err
+	})
 	return string(hash.Sum(nil)), err
 }

@@ -43,10 +43,10 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input) (string
 			return name, nil
 		}
 	}
-	all, own := t.takes(), &job{parts: reader.parts()}
+	all, own := t.takes(), reader.parts()
 	for i, source := range all {
 		parts := within(source.own(), prefix)
-		if len(parts) == 0 || own.sharesSequenceWith(parts) {
+		if len(parts) == 0 || shareSequence(own, parts) {
 			continue
 		}
 		replaces := slices.ContainsFunc(all[:i], func(older *Take) bool {

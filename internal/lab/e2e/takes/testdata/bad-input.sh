@@ -54,7 +54,7 @@ exits 1 'as --input' realmfs pin "$A/elsewhere" --take "$shot@t" --frames 1 -- t
 for i in 1 2 3 4; do begin race 2>/dev/null && touch "$T/won$i" & done
 wait
 is 1 sh -c 'ls "$0"/won* | wc -l' "$T"
-is 'race t' echo $(ls -A "$shot/.takes")
+is '.reads race t' echo $(ls -A "$shot/.takes")
 
 # A declaration that cannot be read may be the newest.
 task race 1-6 "$render"

@@ -32,7 +32,9 @@ begin t2
 task t2 1-6 "$render"
 exits 0 'Left out' realmfs snapshot frames "$shot" t2
 task comp 4-6 'cp $out $dir/../comp/comp.$f.png'
-cmp "$T/old.png" "$shot/.snap/comp/comp/comp.0006.png"
+cmp "$T/old.png" "$shot/comp/comp.0006.png"
+[[ ! -e $shot/.snap/comp ]]
+exits 1 'is outdated' realmfs take wait "$shot" comp
 verdict 1 'is outdated'
 
 rmdir "$shot/.snap/t1"

@@ -32,7 +32,8 @@ task t1 2-2 'cp $look $out.tmp; mv $out.tmp $out'
 safe t1
 
 task t1 5-5 'cp $T/small.png $out'
-requeue t1 5 'of another size'
+requeue t1 1-6 'of another size'
+is 5 jq -r '.problems[] | select(.fault | startswith("of another size")) | .frames' <(realmfs take status "$shot" t1 --json 2>/dev/null || true)
 exits 125 'hard link' task t1 5-6 'rm $out; [[ $f == 0005 ]] && cp $look $out || ln $dir/beauty.0005.png $out'
 exits 125 'not a regular file' task t1 6-6 'ln -sf beauty.0001.png $out'
 
