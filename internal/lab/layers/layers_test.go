@@ -54,7 +54,8 @@ var mayImport = map[string][]string{
 	"internal/snapshot/mirror":  {"client", "internal/mount/control", "internal/snapshot/copier", "internal/snapshot/send"},
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/process/workers", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
-	"internal/mount":            {"client", "internal/mount/control", "internal/process/durable", "internal/process/overdue", "internal/process/private", "internal/snapshot/frames"},
+	"internal/mount/caller":     nil,
+	"internal/mount":            {"client", "internal/mount/caller", "internal/mount/control", "internal/process/durable", "internal/process/overdue", "internal/process/private", "internal/snapshot/frames"},
 	"internal/pin":              {"client", "internal/mount/control", "internal/process/workdir"},
 	"internal/take":             {"client", "internal/mount/control", "internal/pin", "internal/process/workdir", "internal/snapshot/frames"},
 	"internal/console":          {"client", "internal/admin", "internal/mount/control", "internal/process/cache", "internal/process/users", "internal/snapshot/frames", "internal/take"},
@@ -73,10 +74,11 @@ var mayImport = map[string][]string{
 
 	"internal/lab": {
 		"client", "internal/admin", "internal/mount/control", "internal/snapshot/frames", "internal/lab/history", "internal/local",
-		"internal/meta", "internal/meta/replica", "internal/store", "internal/wire/transport",
+		"internal/lab/margin", "internal/mount/caller", "internal/meta", "internal/meta/replica", "internal/store", "internal/wire/transport",
 	},
 	// The judge shares no code with what it judges.
 	"internal/lab/history": nil,
+	"internal/lab/margin":  nil,
 	"internal/cli": {
 		"client", "internal/admin", "internal/mount/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/snapshot/frames", "internal/meta", "internal/cli/monitor", "internal/mount", "internal/store",
@@ -85,9 +87,9 @@ var mayImport = map[string][]string{
 		"internal/snapshot/copier", "internal/snapshot/send", "internal/snapshot/mirror", "internal/pin", "internal/take", "internal/process/users", "internal/process/workdir",
 	},
 	"cmd":   {"internal/cli"},
-	"tools": nil,
+	"tools": {"internal/lab/margin"},
 
-	"internal/lab/e2e": nil, // Programs that tests build.
+	"internal/lab/e2e": {"client"}, // Programs that tests build.
 }
 
 // foundations may import only those before them. Everything else may import all.
