@@ -86,6 +86,8 @@ const (
 	NoOwner = 1<<32 - 1
 	// SnapDir is the hidden directory through which snapshots are reached.
 	SnapDir = ".snap"
+	// CopyMarker is an empty file that says of its directory that a copy into it, or below it, has begun and has not ended.
+	CopyMarker = ".realmfs-sync-unfinished"
 	// OwnerXattr is an unlisted attribute of every file on a mount. It has what a user namespace may hide:
 	// the owner, the group, and digests of the ACL and the default ACL, with colons between them.
 	OwnerXattr = "system.realmfs.owner"

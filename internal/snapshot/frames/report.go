@@ -50,6 +50,9 @@ const (
 	isAbandoned = "left unfinished by a writer that died or failed"
 )
 
+// IsHalfCopied is said of a directory that has a realm.CopyMarker.
+const IsHalfCopied = "a copy into it is under way, or has stopped and must be run again"
+
 // Mixture names the frames that have been written again, or is empty.
 func (s Sequence) Mixture() string {
 	if len(s.Rewritten) == 0 {
@@ -109,6 +112,8 @@ type Report struct {
 	NotBegun []string `json:"not_begun"`
 	// Emptied has a line for each pass that had frames, and has none.
 	Emptied []string `json:"emptied"`
+	// HalfCopied lists the directories that have a realm.CopyMarker. They may lack anything, also their files' records.
+	HalfCopied []string `json:"half_copied,omitempty"`
 	// BadStills has a line for each unfinished picture or cache that has no frame number.
 	BadStills []string `json:"bad_stills"`
 	// Unchecked has a line for whatever no check vouches for: a format that cannot be checked, files that
@@ -172,6 +177,9 @@ func (r *Report) Faults() (lines []string) {
 	}
 	for _, dir := range r.NotBegun {
 		lines = append(lines, dir+": has a frame range, and no frames")
+	}
+	for _, dir := range r.HalfCopied {
+		lines = append(lines, dir+": "+IsHalfCopied)
 	}
 	return slices.Concat(lines, r.Emptied, r.BadStills)
 }

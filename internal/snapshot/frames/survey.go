@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
 )
 
@@ -122,6 +123,9 @@ func (s *survey) visit(d *directory) (err error) {
 	}
 	if d.now, err = s.list(s.tree, d.path, &s.report.Names); err != nil {
 		return err
+	}
+	if d.now.has(realm.CopyMarker) {
+		s.report.HalfCopied = append(s.report.HalfCopied, d.path)
 	}
 	if err := s.noteTakes(d); err != nil {
 		return err
