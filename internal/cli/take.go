@@ -174,8 +174,10 @@ func printTake(out io.Writer, s *take.Status) error {
 	if s.Requeue != "" {
 		say("Requeue: %s", s.Requeue)
 	}
-	if s.Outdated != "" {
-		say("But %s.", printable(s.Outdated))
+	for _, fault := range []string{s.Unchecked, s.Outdated} {
+		if fault != "" {
+			say("But %s.", printable(fault))
+		}
 	}
 	return flush()
 }

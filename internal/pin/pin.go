@@ -30,7 +30,10 @@ type Tree struct {
 	Live     bool
 	Snapshot string // Of one that is not live. Empty for its present state.
 	// Sequence, unless it is 0, is that of the Snapshot. Without one it is that of a pin which is kept for the task's take.
+	// Such a Path must have no symbolic links.
 	Sequence uint64
+	Origin   uint64 // Unless it is 0, a copy of the Snapshot will do, which has this.
+	Inode    uint64 // Unless it is 0, the Path must lead to the one with this number.
 }
 
 // Link is a symbolic link, at an absolute path that leads through no other.
@@ -41,10 +44,10 @@ type Task struct {
 	Trees   []Tree
 	Links   []Link // The command sees these, whatever the live tree has.
 	Command []string
-	Strict  bool            // It fails if it is refused a path that exists.
+	Strict  bool            // It fails if it cannot read what exists.
 	Take    client.TakeTask // For the stamps of its writes.
-	Sources control.StepSources
-	Label   string // What a rollback says of it.
+	Plan    *control.Plan   // Set for a task of a take.
+	Label   string          // What a rollback says of it.
 	// LeaveAfter, unless it is 0, is how long it waits for the processes that the command leaves behind. They then live on.
 	LeaveAfter time.Duration
 	OnLeave    func() // If set, it is called when some do.
@@ -62,11 +65,17 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	runtime.LockOSThread() // A launch belongs to one thread.
 	s := newSupervisor(t.Tell)
 	s.leaveAfter, s.onLeave = t.LeaveAfter, t.OnLeave
-	l, err := newLayout(t)
-	defer l.close()
+	var l *layout
+	err := UntilSettled(func() (err error) {
+		if l, err = newLayout(t); err != nil {
+			l.close()
+		}
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}
+	defer l.close()
 	dir, err := l.workingDirectory()
 	if err != nil {
 		return 0, err
@@ -135,6 +144,7 @@ func (l *layout) keepNoting(ended <-chan struct{}) {
 
 // confirm waits for the command's writes, and asks each mount whether the task has failed.
 func (t Task) confirm(l *layout) (failures error) {
+	var told []string // Each bind of a mount has a task, and those share their failures.
 	for _, m := range l.mounts {
 		verdict, err := m.task.End()
 		for _, path := range verdict.Refused {
@@ -145,7 +155,8 @@ func (t Task) confirm(l *layout) (failures error) {
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%q: the command's writes cannot be confirmed: %w", m.point, err))
-		} else if verdict.Failure != "" {
+		} else if verdict.Failure != "" && !slices.Contains(told, verdict.Failure) {
+			told = append(told, verdict.Failure)
 			failures = errors.Join(failures, fmt.Errorf("%q: %s", m.point, verdict.Failure))
 		}
 	}

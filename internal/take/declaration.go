@@ -12,18 +12,19 @@ package take
 import (
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
@@ -63,6 +64,7 @@ type Input struct {
 	Path     string `json:"path"`               // From the shot, since machines differ in their mount points.
 	Snapshot string `json:"snapshot,omitempty"` // Empty for a pin that is kept for the take.
 	Sequence uint64 `json:"sequence,string"`
+	Origin   uint64 `json:"origin,string,omitempty"` // What the copies of the Snapshot have, at a mirror.
 	// Takes has the names of those of the shot whose outputs it holds.
 	Takes []string `json:"takes,omitempty"`
 	// Awaited has the frames in it that other takes had yet to deliver.
@@ -73,6 +75,7 @@ type Input struct {
 type Link struct {
 	Path   string `json:"path"` // From the shot.
 	Target string `json:"target"`
+	Dir    uint64 `json:"dir,string,omitempty"` // The inode of its directory. Takes from before level 5 may lack it.
 }
 
 // checkName allows what can also name a snapshot, and follow the @ in SHOT@NAME.
@@ -106,14 +109,21 @@ func ParseFrames(text string) ([]int64, error) {
 // formatFrames undoes ParseFrames.
 func formatFrames(ascending []int64) string {
 	var runs []string
+	for _, run := range runsOf(ascending) {
+		runs = append(runs, run.String())
+	}
+	return strings.Join(runs, ",")
+}
+
+func runsOf(ascending []int64) (runs frames.Ranges) {
 	for len(ascending) > 0 {
 		n := 1
 		for n < len(ascending) && ascending[n] == ascending[n-1]+1 {
 			n++
 		}
-		runs, ascending = append(runs, frames.Range{ascending[0], ascending[n-1]}.String()), ascending[n:]
+		runs, ascending = append(runs, frames.Range{ascending[0], ascending[n-1]}), ascending[n:]
 	}
-	return strings.Join(runs, ",")
+	return runs
 }
 
 // split returns those of some frames that another list has too, and the rest. Both are ascending.
@@ -147,6 +157,24 @@ func (t *Take) check() (err error) {
 			return err
 		} else if slices.ContainsFunc(t.Outputs[:i], o.isLike) {
 			return fmt.Errorf("the output %q is named twice: give it only the last step that writes it", o.Pattern)
+		}
+	}
+	return cmp.Or(checkName(t.Name), t.checkInputs())
+}
+
+func (t *Take) checkInputs() error {
+	isWay := func(way string) bool { return !path.IsAbs(way) && path.Clean(way) == way }
+	if len(t.Inputs) > wire.MaxInputs {
+		return fmt.Errorf("a take may have %d inputs", wire.MaxInputs)
+	}
+	for _, input := range t.Inputs {
+		if !isWay(input.Path) || input.Sequence == 0 {
+			return fmt.Errorf("the input %q lacks a plain path from the shot, or its state", input.Path)
+		}
+	}
+	for _, link := range t.Links {
+		if !isWay(link.Path) || link.Target == "" {
+			return fmt.Errorf("the link %q lacks a plain path from the shot, or its target", link.Path)
 		}
 	}
 	return nil
@@ -197,13 +225,8 @@ func (t *Take) parts() []part {
 	return parts
 }
 
-// receipt stands for the take and a file's path, so that an acceptance does not follow a file to another name.
-func (t *Take) receipt(path string) uint64 { return digest(fmt.Sprint(t.ID, "/", path)) }
+func (t *Take) receipt(path string) uint64 { return control.Receipt(t.ID, path) }
 
-// digest is never 0, nor are its lower 32 bits. Stored records depend on it.
-func digest(text string) uint64 {
-	sum := sha256.Sum256([]byte(text))
-	return binary.BigEndian.Uint64(sum[:]) | 1
-}
+func digest(text string) uint64 { return control.Digest(text) }
 
 func newID() uint64 { return digest(rand.Text()) }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // atOnce is how many files or listings are worked on at a time. Each mostly waits for a server.
@@ -22,8 +23,9 @@ const atOnce = 16
 type file struct {
 	control.File
 	*part
-	frame int64
-	path  string
+	frame   int64
+	path    string
+	isTwice bool // It is a negative frame, and exists under both its names.
 }
 
 // look returns the files of a part, in no order.
@@ -32,7 +34,30 @@ func (s Reader) look(p *part) ([]file, error) {
 	for i, frame := range p.frames {
 		files[i] = file{part: p, frame: frame, path: p.path(frame)}
 	}
-	return files, s.fill(files)
+	if err := s.fill(files); err != nil || len(files) == 0 || p.frames[0] >= 0 {
+		return files, err
+	}
+	return files, s.lookAtOtherNames(p, files)
+}
+
+// lookAtOtherNames gives each negative frame the one of its two names that exists.
+func (s Reader) lookAtOtherNames(p *part, files []file) error {
+	var others []file
+	byFrame := map[int64]*file{}
+	for i, f := range files {
+		if other := p.take.home + frames.Output(p.Pattern).OtherPath(f.frame); other != f.path {
+			others, byFrame[f.frame] = append(others, file{part: p, frame: f.frame, path: other}), &files[i]
+		}
+	}
+	err := s.fill(others)
+	for _, other := range others {
+		if f := byFrame[other.frame]; f.Ino != 0 {
+			f.isTwice = other.Ino != 0
+		} else if other.Ino != 0 {
+			*f = other
+		}
+	}
+	return err
 }
 
 // fill sorts some files by their paths, which must differ, and lists them.
@@ -96,6 +121,7 @@ type Fault string
 const (
 	Missing     Fault = "missing"
 	NotAFile    Fault = "not a regular file"
+	Twice       Fault = "there twice, with the minus counted as a digit and without"
 	Empty       Fault = "empty"
 	Unfinished  Fault = "being written, and not accepted"
 	Outside     Fault = "written outside any take"
@@ -120,7 +146,7 @@ const (
 )
 
 func (f file) isAccepted() bool {
-	return f.IsRegular && !f.Dirty && f.Acceptance.Receipt == f.receipt()
+	return f.IsRegular && !f.Dirty && !f.isTwice && f.Acceptance.Receipt == f.receipt()
 }
 
 // receipt returns the one that it has once its take has accepted it.
@@ -131,6 +157,8 @@ func (f file) faultOfKind() Fault {
 	switch {
 	case f.Ino == 0:
 		return Missing
+	case f.isTwice:
+		return Twice
 	case !f.IsRegular:
 		return NotAFile
 	case f.Dirty || f.Unfinished && !f.Abandoned:

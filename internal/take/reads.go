@@ -152,7 +152,7 @@ func (s *Shot) record(w writer, r reads) error {
 	if errors.Is(err, syscall.ENOENT) {
 		if all, _ := s.Takes(); all.withID(w.take.ID) == nil {
 			return nil
-		} else if err = (&beginning{shot: s}).makeDir(readsDir); err == nil { // An earlier release has begun the take.
+		} else if _, err = (&dirMaker{shot: s}).makeDir(readsDir); err == nil { // An earlier release has begun the take.
 			err = s.writeRecord(w.record(), r)
 		}
 	}

@@ -33,7 +33,7 @@ func (b *beginning) noteSources(ctx context.Context, input *Input, r Request) er
 	if input.Snapshot != "" {
 		var err error
 		if snapshot, err = r.FindSnapshot(control.Subject{Dir: dir}, input.Snapshot); err != nil {
-			return nil // The pin meets the same error.
+			return err
 		}
 	}
 	subject, release, err := Mounted(dir, snapshot)
@@ -122,5 +122,6 @@ func (a Awaited) has(way string, isMissing bool) (local string, _ bool) {
 		return "", false
 	}
 	lacking, err := frames.ParseSet(a.Frames)
-	return frames.Output(a.Pattern).Path(frame), err == nil && lacking.Runs().Has(frame)
+	all := strings.Split(way, "/")
+	return path.Join(all[max(0, depth-1-strings.Count(a.Pattern, "/")):]...), err == nil && lacking.Runs().Has(frame)
 }

@@ -1,6 +1,7 @@
 package take
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -49,6 +50,9 @@ func (s *Shot) checkFresh(ctx context.Context, snapshot client.Snapshot, t *Take
 		then, err := in.look(&parts[i])
 		if err != nil {
 			return err
+		}
+		for _, files := range [][]file{now, then} {
+			slices.SortFunc(files, func(a, b file) int { return cmp.Compare(a.frame, b.frame) })
 		}
 		return each(ctx, len(now), func(i int) error {
 			has, err := s.isAlsoIn(in, now[i], then[i])

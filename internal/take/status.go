@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 
@@ -30,6 +31,8 @@ type Status struct {
 	Problems []Problem `json:"problems"`
 	// Outdated says why some frames are, and how to go on. Their tasks would only read the same again.
 	Outdated string `json:"outdated,omitempty"`
+	// Unchecked says why it is not safe for now, whatever its files seem to be.
+	Unchecked string `json:"unchecked,omitempty"`
 }
 
 // FirstFault returns "" if the take is safe.
@@ -37,8 +40,8 @@ func (s *Status) FirstFault() string {
 	switch {
 	case s.Void != "":
 		return fmt.Sprintf("take %s: %s", s.Name, s.Void)
-	case s.Outdated != "" || len(s.Problems) == 0:
-		return s.Outdated
+	case s.Unchecked != "" || s.Outdated != "" || len(s.Problems) == 0:
+		return cmp.Or(s.Unchecked, s.Outdated)
 	}
 	p := s.Problems[0]
 	return fmt.Sprintf("take %s: %s %s: %s", p.Take, p.Output, p.Frames, p.Fault)
@@ -143,6 +146,9 @@ func (t *tree) status(ctx context.Context, of *Take, parts []part, depth Depth) 
 		return nil
 	})
 	if err == nil {
+		status.Unchecked, err = t.findHalfCopied(ctx, parts)
+	}
+	if err == nil {
 		status.Outdated, err = t.findOutdated(ctx, made, &found)
 	}
 	if err == nil && len(found.frames) == 0 {
@@ -155,7 +161,25 @@ func (t *tree) status(ctx context.Context, of *Take, parts []part, depth Depth) 
 	slices.Sort(requeue)
 	status.Accepted = status.Files - len(requeue)
 	status.Problems, status.Requeue, status.Safe = found.list(), formatFrames(slices.Compact(requeue)), len(requeue) == 0
+	status.Safe = status.Safe && status.Unchecked == ""
 	return status, nil
+}
+
+// findHalfCopied returns Status.Unchecked. A copy marks each directory from its top down to what it has yet to finish.
+func (s Reader) findHalfCopied(ctx context.Context, parts []part) (string, error) {
+	dirs := map[string]bool{}
+	for _, p := range parts {
+		dirs[path.Clean(p.take.home)], dirs[path.Join(p.take.home, Declarations)], dirs[path.Join(p.take.home, p.dir())] = true, true, true
+	}
+	var markers []file
+	for _, dir := range slices.Sorted(maps.Keys(dirs)) {
+		markers = append(markers, file{path: path.Join(dir, realm.CopyMarker)})
+	}
+	err := each(ctx, len(markers), func(i int) error { return s.fill(markers[i : i+1]) })
+	if i := slices.IndexFunc(markers, func(f file) bool { return f.Ino != 0 }); i >= 0 {
+		return fmt.Sprintf("%s is unchecked: %s", path.Join(s.name, path.Dir(markers[i].path)), frames.IsHalfCopied), err
+	}
+	return "", err
 }
 
 // slot is a declared file's place.
@@ -206,7 +230,7 @@ func (s Reader) eachSequence(ctx context.Context, parts []part, visit func([]fil
 // If the shapes in its sequence differ, none counts, since the majority may be wrong.
 func (f file) fault(usualShape uint32, shapesDiffer bool) Fault {
 	switch {
-	case !f.isAccepted() && f.Size > 0 && f.IsRegular && !f.Dirty: // That it is open may be old news.
+	case !f.isAccepted() && f.Size > 0 && f.IsRegular && !f.Dirty && !f.isTwice: // That it is open may be old news.
 		return cmp.Or(f.faultOfOrigin(), f.faultOfKind(), NotAccepted)
 	case !f.isAccepted():
 		return f.faultOfKind()

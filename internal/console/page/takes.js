@@ -5,7 +5,7 @@ import { copyable } from "./strips.js";
 const liveEvery = 3000;
 const maxProblems = 20;
 
-function takeBox({ name, shot, frames, fixes, void: whyVoid, files, accepted, by_hand: byHand, problems, requeue, outdated }, label) {
+function takeBox({ name, shot, frames, fixes, void: whyVoid, files, accepted, by_hand: byHand, problems, requeue, outdated, unchecked }, label) {
   const progress = whyVoid ?? `${accepted.toLocaleString("en")} of ${count(files, "file")} accepted${byHand ? `, ${byHand} by hand` : ""}`;
   const problem = (p) => element("p.says-open.small", null, `${p.output} ${p.frames}: ${p.fault}`);
   return element("div.take", null,
@@ -15,7 +15,7 @@ function takeBox({ name, shot, frames, fixes, void: whyVoid, files, accepted, by
       whyVoid ? "" : element("progress", { max: files, value: accepted, ariaLabel: "Accepted" })),
     ...problems.slice(0, maxProblems).map(problem),
     problems.length > maxProblems ? note(`And ${count(problems.length - maxProblems, "more line")}.`) : "",
-    outdated ? element("p.says-missing", null, `But ${outdated}.`) : "",
+    ...[unchecked, outdated].filter(Boolean).map((fault) => element("p.says-missing", null, `But ${fault}.`)),
     requeue ? copyable(label, requeue) : "");
 }
 

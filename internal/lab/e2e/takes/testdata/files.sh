@@ -66,3 +66,19 @@ again --input "$A/software/current"
 exits 2 'other inputs' again --input "$A/assets"
 exits 2 'other inputs' again
 exits 2 'another --fixes' again --input "$A/software/current" --fixes fix
+
+# Blender pads a negative frame's digits, and then adds the minus. Either name will do, but not both.
+realmfs take begin "$shot" preroll --frames=-2-0 --output 'pre/b.####.png'
+realmfs pin --take "$there@preroll" --frames=-2-0 -- sh -c 'for f in -0002 -001 0000; do cp "$0" "$1/pre/b.$f.png"; done' "$T/old.png" "$there"
+safe preroll
+cp "$T/new.png" "$shot/pre/b.-002.png"
+requeue preroll -2 'there twice'
+rm "$shot/pre/b.-002.png"
+
+# Nothing is safe while a copy into its directory is unfinished.
+for dir in "$shot" "$shot/pre"; do
+  touch "$dir/.realmfs-sync-unfinished"
+  exits 1 'a copy into it is under way' realmfs take status "$shot" preroll
+  rm "$dir/.realmfs-sync-unfinished"
+done
+safe preroll
