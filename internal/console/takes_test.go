@@ -136,3 +136,55 @@ func testRangesAndOtherOutputs(s *studio) {
 	s.wantCommandsVerdict("with-mist", "unsafe")
 	s.awaitVerdict(takenShot, "unsafe")
 }
+
+// askVerdict returns that of the pane, for a directory in a snapshot.
+func (s *studio) askVerdict(dir, name string) any {
+	s.t.Helper()
+	snapshot, err := s.client.FindSnapshot(s.t.Context(), s.node(dir), name)
+	check(s.t, err)
+	answer, refusal := s.ask("GET frames", args{"dir": s.node(dir).Ino, "path": dir, "sequence": snapshot.Sequence})
+	if answer == nil {
+		s.t.Fatal(refusal)
+	} else if takes, has := answer["takes"].(map[string]any); has {
+		return takes["verdict"]
+	}
+	return answer["verdict"]
+}
+
+func TestTheConsoleHeedsTakesAboveAndBelow(t *testing.T) {
+	t.Parallel()
+	s := startWith(t, local.Options{Metas: 1, Mounts: 1})
+	const show, shot = "/wren", "/wren/renders/sh010"
+	take := func(verb, name string, arguments ...string) {
+		t.Helper()
+		if said, err := s.command(append([]string{"take", verb, "." + shot, name}, arguments...)...).CombinedOutput(); err != nil {
+			t.Fatalf("take %s: %v: %s", verb, err, said)
+		}
+	}
+	s.render(shot+"/beauty", 3, 8)
+	s.declare(show, "1-3")
+	take("begin", "t1", "--frames", "1-3", "--output", "beauty/beauty.####.png", "--output", "camera/cam.#.json")
+	s.snapshot(show, "begun")
+	s.snapshot(shot+"/beauty", "own")
+	for _, c := range [][2]string{{show, "begun"}, {shot + "/beauty", "begun"}, {shot + "/beauty", "own"}} {
+		if got := s.askVerdict(c[0], c[1]); got != "unsafe" {
+			t.Errorf("%s is %v in %s", c[0], got, c[1])
+		}
+	}
+	for _, row := range []string{show, shot, shot + "/beauty"} {
+		s.awaitVerdict(row, "unsafe")
+	}
+
+	// A declared file counts, whatever its name ends in.
+	for frame := 1; frame <= 3; frame++ {
+		s.save(fmt.Sprint(shot, "/camera/cam.", frame, ".json"), "{}")
+	}
+	take("accept", "t1", "--frames", "1-3", "--by-hand")
+	s.awaitVerdict(shot, "safe")
+	s.save(shot+"/camera/cam.2.json", "{ }")
+	s.awaitVerdict(shot, "changed")
+
+	// The row stands for the shot, and so for its range.
+	s.declare(show, "1-4")
+	s.awaitVerdict(shot, "unsafe")
+}

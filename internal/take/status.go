@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -166,18 +167,25 @@ func (t *tree) status(ctx context.Context, of *Take, parts []part, depth Depth) 
 }
 
 // findHalfCopied returns Status.Unchecked. A copy marks each directory from its top down to what it has yet to finish.
-func (s Reader) findHalfCopied(ctx context.Context, parts []part) (string, error) {
+func (t *tree) findHalfCopied(ctx context.Context, parts []part) (string, error) {
 	dirs := map[string]bool{}
 	for _, p := range parts {
 		dirs[path.Clean(p.take.home)], dirs[path.Join(p.take.home, Declarations)], dirs[path.Join(p.take.home, p.dir())] = true, true, true
 	}
 	var markers []file
 	for _, dir := range slices.Sorted(maps.Keys(dirs)) {
-		markers = append(markers, file{path: path.Join(dir, realm.CopyMarker)})
+		if t.holds(dir) {
+			markers = append(markers, file{path: path.Join(dir, realm.CopyMarker)})
+		}
 	}
-	err := each(ctx, len(markers), func(i int) error { return s.fill(markers[i : i+1]) })
+	err := each(ctx, len(markers), func(i int) error {
+		if err := t.fill(markers[i : i+1]); !errors.Is(err, fs.ErrPermission) { // The caller may only pass the shot.
+			return err
+		}
+		return nil
+	})
 	if i := slices.IndexFunc(markers, func(f file) bool { return f.Ino != 0 }); i >= 0 {
-		return fmt.Sprintf("%s is unchecked: %s", path.Join(s.name, path.Dir(markers[i].path)), frames.IsHalfCopied), err
+		return fmt.Sprintf("%s is unchecked: %s", path.Join(t.name, path.Dir(markers[i].path)), frames.IsHalfCopied), err
 	}
 	return "", err
 }

@@ -8,7 +8,7 @@ refused() {
   exits 2 "$1" as 1777:1500 realmfs take cancel "$shot" t1
   safe t1
   task t1 1-1 "$render"
-  is t1 ls -A "$shot/.takes"
+  is $'.reads\nt1' ls -A "$shot/.takes"
   is 0 deeds
 }
 chmod g-w "$shot"
