@@ -161,15 +161,17 @@ func (s *Shot) record(w writer, r reads) error {
 
 // writeRecord needs no temporary name, since a part of the text counts as no record.
 func (s *Shot) writeRecord(name string, r reads) error {
-	isEmpty := len(r.Files)+len(r.BuildsOn) == 0
-	if isEmpty {
-		name += noReads
-	}
-	file, err := s.open(name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	dir, err := s.open(readsDir, unix.O_DIRECTORY|unix.O_PATH)
 	if err != nil {
 		return err
-	} else if isEmpty {
-		return file.Close()
+	}
+	defer dir.Close()
+	if name = filepath.Base(name); len(r.Files)+len(r.BuildsOn) == 0 {
+		return unix.Mknodat(int(dir.Fd()), name+noReads, unix.S_IFREG|0o644, 0) // That is one commit, and to open it would be three.
+	}
+	file, err := openBelow(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
+		return err
 	}
 	return errors.Join(file.Chmod(0o644), json.NewEncoder(file).Encode(r), file.Close()) // Other users judge it, whatever the umask.
 }

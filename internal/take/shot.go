@@ -38,8 +38,9 @@ var ErrNoTake = errors.New("the shot has no such take")
 // Shot is an open directory that may have takes, live or in a snapshot. It stays the same one if another takes its path.
 type Shot struct {
 	Reader
-	path string // Absolute, and without symbolic links.
-	dir  *os.File
+	path  string // Absolute, and without symbolic links.
+	dir   *os.File
+	found Takes // The latest result of Find.
 }
 
 // Open returns a Shot that must be closed.
@@ -200,6 +201,7 @@ func checkSticky(dir int, name string) error {
 // Find also returns all the shot's takes.
 func (s *Shot) Find(name string) (*Take, Takes, error) {
 	all, err := s.Takes()
+	s.found = all
 	if t := all.Named(name); t != nil || err != nil {
 		return t, all, err
 	}

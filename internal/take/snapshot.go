@@ -29,7 +29,7 @@ var (
 	errCannotTake = errors.New("cannot take the snapshot")
 )
 
-// Conclude takes the snapshot of a take that has become safe, and of any fix of it that has. It returns
+// Conclude follows Accept or a task. It takes the snapshot of a take that has become safe, and of any fix of it that has. It returns
 // their names, and a remark on each that it cannot take. The files stay accepted in any case.
 func (s *Shot) Conclude(ctx context.Context, changed *Take) (taken, remarks []string) {
 	note := func(err error) {
@@ -39,9 +39,7 @@ func (s *Shot) Conclude(ctx context.Context, changed *Take) (taken, remarks []st
 			remarks = append(remarks, err.Error()+"; 'realmfs take wait' tries again")
 		}
 	}
-	all, err := s.Takes()
-	note(err)
-	for _, t := range all {
+	for _, t := range s.found { // The caller has just looked, and a draft is judged by its own declarations.
 		if Takes(t.history()).withID(changed.ID) == nil {
 			continue
 		}

@@ -50,7 +50,7 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input) (string
 			continue
 		}
 		replaces := slices.ContainsFunc(all[:i], func(older *Take) bool {
-			return slices.ContainsFunc(parts, func(p part) bool { shared, _ := p.splitBy(older); return len(shared) > 0 })
+			return !older.Begun.After(pinned) && slices.ContainsFunc(parts, func(p part) bool { shared, _ := p.splitBy(older); return len(shared) > 0 })
 		})
 		isLater := source.Begun.After(pinned)
 		if isLater && !replaces { // Its files were not there to be read.
