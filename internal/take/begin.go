@@ -68,7 +68,7 @@ func (s *Shot) begin(ctx context.Context, r Request, shotSpelt string) (_ *Take,
 	}
 	b := &beginning{Take: t, dirMaker: dirMaker{shot: s}}
 	defer func() { b.end(err) }()
-	if _, err := b.makeDir(Declarations); err != nil {
+	if _, err := b.makeDir(readsDir); err != nil {
 		return nil, err
 	}
 	for _, o := range t.Outputs { // They come first, so that an input around them has a place for each.
@@ -98,6 +98,8 @@ func (s *Shot) checkRepeated(begun *Take, r Request, shotSpelt string) error {
 		return fmt.Errorf("this job has begun it before, and %s", why)
 	case !slices.Equal(frames, begun.frames) || len(outputs) > 0 && !slices.Equal(outputs, begun.Outputs):
 		return errors.New("this job has begun it before, with other frames or outputs")
+	case r.Fixes != cmp.Or(begun.fixed, &Take{}).Name || !s.hasSameInputs(begun, r):
+		return errors.New("this job has begun it before, with other inputs or another --fixes")
 	}
 	return nil
 }
@@ -126,7 +128,7 @@ func (s *Shot) draw(r Request, all Takes, shotSpelt string) (_ *Take, err error)
 	case len(r.Inputs) > wire.MaxInputs:
 		return nil, fmt.Errorf("a take may have %d inputs: name directories further up", wire.MaxInputs)
 	}
-	t := &Take{Format: format, Name: r.Name, ID: newID(), Number: 1, Frames: r.Frames, Job: r.Job, Begun: time.Now().UTC(), UID: uint32(os.Geteuid())}
+	t := &Take{Format: format, Name: r.Name, ID: newID(), Number: 1, Frames: r.Frames, Job: r.Job, Begun: time.Now().UTC(), UID: uint32(os.Geteuid()), Records: true}
 	if len(all) > 0 {
 		t.Number = all[len(all)-1].Number + 1
 	}
@@ -220,14 +222,13 @@ func (b *beginning) addInput(ctx context.Context, tree pin.Tree, r Request) erro
 		}
 		return nil
 	}
-	// This comes before the pin. A take that begins between the two then makes this one outdated.
-	if input.Takes, err = b.takesIn(ctx, input, r); err != nil {
-		return err
-	}
 	if input.Snapshot != "" {
 		err = b.findSnapshot(&input, resolved, r)
 	} else if input.Sequence, err = control.PinInput(dir); err == nil || errors.Is(err, syscall.ENOENT) {
 		err = cmp.Or(pin.CheckStill(tree.Path, dir), err)
+	}
+	if err == nil { // What changes between the pin and this look is caught when a task reads it.
+		err = b.noteSources(ctx, &input, r)
 	}
 	b.Inputs = append(b.Inputs, input)
 	return err

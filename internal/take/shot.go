@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,6 +28,8 @@ const (
 	Declarations = frames.TakesDir
 	// maxDeclaration bounds what is read of one.
 	maxDeclaration = 4 << 20
+	// maxText bounds what is read of any file in Declarations.
+	maxText = 256 << 20
 )
 
 // ErrNoTake means that a shot has none of some name.
@@ -35,8 +38,9 @@ var ErrNoTake = errors.New("the shot has no such take")
 // Shot is an open directory that may have takes, live or in a snapshot. It stays the same one if another takes its path.
 type Shot struct {
 	Reader
-	path string // Absolute, and without symbolic links.
-	dir  *os.File
+	path  string // Absolute, and without symbolic links.
+	dir   *os.File
+	found Takes // The latest result of Find.
 }
 
 // Open returns a Shot that must be closed.
@@ -110,9 +114,12 @@ func isAbsent(err error) bool {
 type Takes []*Take
 
 // Takes fails if any declaration cannot be read, since that may be the newest.
-func (s Reader) Takes() (Takes, error) {
-	names, err := s.source.Names(Declarations)
-	if errors.Is(err, syscall.ENOENT) {
+func (s Reader) Takes() (Takes, error) { return s.takesIn("") }
+
+// takesIn is Takes for a shot that has some way to it, which ends in a slash.
+func (s Reader) takesIn(home string) (Takes, error) {
+	names, err := s.source.Names(home + Declarations)
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -120,11 +127,11 @@ func (s Reader) Takes() (Takes, error) {
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") })
 	all, failures := make(Takes, len(names)), make([]error, len(names))
 	_ = each(context.Background(), len(names), func(i int) error { // The first name's failure is the one to report.
-		all[i], failures[i] = s.read(names[i])
+		all[i], failures[i] = s.read(home, names[i])
 		return nil
 	})
 	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
-		return nil, fmt.Errorf("%q is not a sound declaration of a take: %w", s.name+"/"+Declarations+"/"+names[i], failures[i])
+		return nil, fmt.Errorf("%q is not a sound declaration of a take: %w", path.Join(s.name, home, Declarations, names[i]), failures[i])
 	}
 	slices.SortFunc(all, compareAge)
 	for i, t := range all {
@@ -133,9 +140,9 @@ func (s Reader) Takes() (Takes, error) {
 	return all, nil
 }
 
-func (s Reader) read(name string) (*Take, error) {
-	t := &Take{}
-	if err := s.source.ReadFile(Declarations+"/"+name, t.decode); err != nil {
+func (s Reader) read(home, name string) (*Take, error) {
+	t := &Take{home: home}
+	if err := s.source.ReadFile(home+Declarations+"/"+name, t.decode); err != nil {
 		return nil, err
 	} else if t.Name != name {
 		return nil, fmt.Errorf("it is that of %q, under another name", t.Name)
@@ -194,6 +201,7 @@ func checkSticky(dir int, name string) error {
 // Find also returns all the shot's takes.
 func (s *Shot) Find(name string) (*Take, Takes, error) {
 	all, err := s.Takes()
+	s.found = all
 	if t := all.Named(name); t != nil || err != nil {
 		return t, all, err
 	}
@@ -221,10 +229,7 @@ func (all Takes) checkCurrent(parts []part) error {
 			return fmt.Errorf("take %q has been cancelled", p.take.Name)
 		}
 		for _, later := range all[slices.Index(all, p.take)+1:] {
-			if later.Cancelled || !slices.ContainsFunc(later.Outputs, p.isLike) {
-				continue
-			}
-			if shared, _ := split(p.frames, later.frames); len(shared) > 0 {
+			if shared, _ := p.splitBy(later); !later.Cancelled && len(shared) > 0 {
 				return fmt.Errorf("take %q has replaced take %q for %s", later.Name, p.take.Name, p.path(shared[0]))
 			}
 		}
