@@ -6,6 +6,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // served returns what answers the kernel.
@@ -66,7 +68,7 @@ func (g gateway) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRange
 
 // Write sees the copies that the kernel makes by itself, as short pieces. A longer piece may not end its call, and so cannot be confirmed yet.
 func (g gateway) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 && len(data) < minScattered {
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 && uint64(len(data)) <= device.MaxWrite-spans.PageSize {
 		in.Flags |= syscall.O_DSYNC
 	}
 	return g.lobby.Write(interrupt, in, data)

@@ -8,9 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
-	"golang.org/x/sys/unix"
 )
 
 func asGateway(node local.Node, cmd *exec.Cmd) {
