@@ -3,10 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -16,6 +18,12 @@ import (
 
 // locateAtOnce is how many versions one request asks about. Each request reads a whole shard.
 const locateAtOnce = 1 << 16
+
+// secondLookPatience is short, since the first look has already waited for copies that were on their way.
+const secondLookPatience = time.Second
+
+// ErrNoLongerLost is why GiveUp refuses a report that is out of date.
+var ErrNoLongerLost = errors.New("nothing was given up, since some of those versions have been found or deleted meanwhile: run the command again")
 
 // LostFile is a name under which bytes cannot be read. A file has one for each of its
 // links, and one for each snapshot that holds those bytes.
@@ -157,12 +165,16 @@ func (r *FsckReport) CanGiveUp() error {
 // GiveUp ends the waiting for the versions that a report found lost. Repair, draining
 // and health no longer depend on them. Reads of them go on failing, until their files
 // are deleted or written anew, or until a store of their group comes back with a copy.
+// It looks again first, since an operator may have taken long to decide.
 func GiveUp(ctx context.Context, network wire.Network, metas []string, report *FsckReport) error {
 	if err := report.CanGiveUp(); err != nil {
 		return err
 	}
 	router, err := connect(ctx, network, metas)
 	if err != nil {
+		return err
+	}
+	if err := checkStillLost(ctx, router, report.lost); err != nil {
 		return err
 	}
 	for shard, versions := range byShard(report.lost) {
@@ -173,4 +185,29 @@ func GiveUp(ctx context.Context, network wire.Network, metas []string, report *F
 		}
 	}
 	return nil
+}
+
+func checkStillLost(ctx context.Context, router *wire.Router, versions []version) error {
+	f, err := findLost(ctx, router, secondLookPatience)
+	if err != nil {
+		return fmt.Errorf("nothing was given up, since the stores could not be checked again: %w", err)
+	}
+	still := map[version]bool{}
+	for _, v := range f.report.lost {
+		still[v] = true
+	}
+	if slices.ContainsFunc(versions, func(v version) bool { return !still[v] }) {
+		return ErrNoLongerLost
+	}
+	return nil
+}
+
+// findLost is the part of a quick Fsck that finds lost versions.
+func findLost(ctx context.Context, router *wire.Router, patience time.Duration) (*fsck, error) {
+	f, err := newFsck(ctx, router, true)
+	if err != nil {
+		return nil, err
+	}
+	f.onlyLost = true
+	return f, f.checkCopies(ctx, patience)
 }

@@ -11,15 +11,11 @@ import (
 // ErrMissingData is why a recovery is not accepted without AcceptOptions.MissingData.
 var ErrMissingData = errors.New("the recovery is not accepted, since file data is missing")
 
-// checkData is the part of a quick Fsck that finds lost versions. Another backup or a better disk of a meta
+// checkData refuses if any version is lost. Another backup or a better disk of a meta
 // may lack none, and accepting the recovery gives up what those need.
 func checkData(ctx context.Context, router *wire.Router) error {
-	f, err := newFsck(ctx, router, true)
+	f, err := findLost(ctx, router, DefaultPatience)
 	if err != nil {
-		return err
-	}
-	f.onlyLost = true
-	if err := f.checkCopies(ctx, DefaultPatience); err != nil {
 		return fmt.Errorf("the recovery is not accepted, since its file data could not be checked: %w", err)
 	}
 	if f.report.Lost == 0 {

@@ -411,6 +411,7 @@ func (s *store) status() *pb.StoreStatus {
 	status.UndecodedStripes += s.undecodedStripes() // A review offers its descriptions before it ends, so these come second.
 	for _, group := range status.Groups {
 		group.OnlyTrash = s.engine.HasOnlyTrash(group.Id)
+		group.Unshared = group.Unshared && !group.OnlyTrash // No store copies trash.
 	}
 	return status
 }

@@ -23,7 +23,7 @@ const checkSharedEvery = time.Second
 func (s *store) sharedLoop(ctx context.Context) {
 	checked := map[uint32]engine.ID{} // By group: the last version that is known to be shared.
 	for ; s.keeping.Load() && ctx.Err() == nil; _ = wire.Sleep(ctx, checkSharedEvery) {
-		unshared := s.ledger.unsharedAmong(s.engine.GroupSizes())
+		unshared := slices.DeleteFunc(s.ledger.unsharedAmong(s.engine.GroupSizes()), s.engine.HasOnlyTrash)
 		maps.DeleteFunc(checked, func(group uint32, _ engine.ID) bool { return !slices.Contains(unshared, group) })
 		for _, group := range unshared {
 			if s.ledger.currentMap().Group(group) == nil {

@@ -50,7 +50,6 @@ var untested = []string{
 	"mount-death-leaves-a-call-in-doubt",
 	"mount-unmount-leaves-closed-file-unfinished",
 	"new-mount-joins-another-cluster",
-	"old-timeline-gives-a-sequence-twice",
 	"open-waits-for-a-stalled-truncation-after-a-chmod",
 	"preempted-resize-shows-zeros",
 	"raft-old-disks-make-stores-delete",
@@ -64,7 +63,6 @@ var untested = []string{
 	"single-calls-stall-on-busy-cores",
 	"slow-mapper-loses-its-stores",
 	"stalled-append-holds-up-other-files",
-	"two-old-disks-beside-a-silent-meta",
 	"two-stores-lost-before-the-third-copy",
 	"write-back-saves-part-of-a-waiting-write",
 }

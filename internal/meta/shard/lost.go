@@ -7,8 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -105,9 +107,13 @@ func (l *leader) checkOwnPage(versions []*pb.Version) error {
 	return nil
 }
 
+// markGivenUp has the stores ask about the versions. One that has just come back with a copy then reports it as found.
 func (u *update) markGivenUp(versions []*pb.Version) {
 	for _, version := range versions {
-		u.SetGivenUp(version, true)
+		if u.SetGivenUp(version, true) && u.Level >= level.Five {
+			holders := placement.Holders(u.cluster.Group(version.Group))
+			u.notifyStores(holders, false, func(n *pb.Notices) { n.Unsettled = append(n.Unsettled, version) })
+		}
 	}
 }
 

@@ -60,11 +60,15 @@ func (m *Machine) loadQueues(state pebble.Reader) {
 
 // notify adds to the notices for each member of a version's group.
 func (u *update) notify(version *pb.Version, releases bool, add func(*pb.Notices)) {
+	u.notifyStores(u.cluster.Group(version.Group).GetMembers(), releases, add)
+}
+
+func (u *update) notifyStores(stores []uint32, releases bool, add func(*pb.Notices)) {
 	if u.notices == nil {
 		u.notices = map[queueID]*pb.Notices{}
 	}
-	for _, member := range u.cluster.Group(version.Group).GetMembers() {
-		id := queueID{member, releases}
+	for _, store := range stores {
+		id := queueID{store, releases}
 		if u.notices[id] == nil {
 			u.notices[id] = &pb.Notices{}
 		}

@@ -856,7 +856,8 @@ type Notices struct {
 	// A store whose map is older catches up before it acts on these.
 	MapPosition uint64 `protobuf:"varint,4,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	Store       uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"` // For whom they are meant.
-	// No record names these, but their session could commit them again. They are staged once more.
+	// These are staged once more, so the store asks about them. Either no record names them, and their
+	// session could commit them again, or they have just been given up.
 	Unsettled     []*Version   `protobuf:"bytes,6,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
 	Overwrites    []*Overwrite `protobuf:"bytes,160,rep,name=overwrites,proto3" json:"overwrites,omitempty"`
 	Point         *LogPoint    `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`  // Of the shard,

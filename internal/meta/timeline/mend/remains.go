@@ -68,6 +68,8 @@ func (j *Job) judge(known *pb.Snapshot, copies []*pb.Snapshot, held holdings) *p
 	isWhole := original >= 0 && len(keepers) == len(j.parts(snapshot)) &&
 		(snapshot.RescueOf == 0 || !slices.ContainsFunc(copies, func(other *pb.Snapshot) bool { return other.RemainsSince != 0 }))
 	switch {
+	case snapshot.Hidden.GetDraft():
+		return nil // It goes with its session, which the era has ended. Mirrors would wait for it.
 	case snapshot.Hidden != nil && !isWhole:
 		return nil // The tasks of a pin report its loss, and are run again.
 	case slices.ContainsFunc(j.Timeline.Postponed, func(job *pb.Restore) bool { return isUndoOf(job, snapshot) }):
