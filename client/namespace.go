@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"syscall"
 
@@ -115,6 +116,11 @@ func (c *Client) statChanged(ctx context.Context, node Node) (Attr, error) {
 // Remove is rmdir(2) if dir is set, and else unlink(2). Removing a directory from
 // a .snap deletes that snapshot.
 func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
+	return c.RemoveIf(ctx, at, dir, nil)
+}
+
+// RemoveIf is Remove that gives ErrUnexpected unless it finds what is expected. The removal of a snapshot goes by its name alone.
+func (c *Client) RemoveIf(ctx context.Context, at Place, dir bool, victim *Expected) error {
 	if at.Dir.SnapDir && !at.Dir.ByTime && dir {
 		return c.DeleteSnapshot(ctx, at.Dir, at.Name)
 	}
@@ -122,7 +128,12 @@ func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 		return err
 	}
 	options := optionsOf(ctx)
-	return c.committer.Remove(ctx, options.by, &pb.Remove{Place: at.encode(), Dir: dir, Remover: options.remover}, at.Dir.Tag)
+	request := &pb.Remove{Place: at.encode(), Dir: dir, Remover: options.remover}
+	var err error
+	if request.Victim, err = c.expect(ctx, at, victim); err != nil {
+		return err
+	}
+	return c.committer.Remove(ctx, options.by, request, at.Dir.Tag)
 }
 
 // RenameFlags are those of renameat2(2).
@@ -136,6 +147,11 @@ const (
 
 // Rename moves a name, atomically, between any two live directories.
 func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) error {
+	return c.RenameIf(ctx, from, to, flags, nil, nil)
+}
+
+// RenameIf is Rename that gives ErrUnexpected unless it finds what is expected under both names.
+func (c *Client) RenameIf(ctx context.Context, from, to Place, flags RenameFlags, source, target *Expected) error {
 	if flags != 0 && flags != NoReplace && flags != Exchange {
 		return syscall.EINVAL
 	}
@@ -145,9 +161,17 @@ func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) 
 		}
 	}
 	options := optionsOf(ctx)
-	return c.committer.Rename(ctx, options.by, &pb.Rename{
-		From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange, Remover: options.remover,
-	}, from.Dir.Tag, to.Dir.Tag)
+	request := &pb.Rename{From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange, Remover: options.remover}
+	var err error
+	if request.Source, err = c.expect(ctx, from, source); err != nil {
+		return err
+	}
+	if request.Target, err = c.expect(ctx, to, target); errors.Is(err, syscall.ENOENT) {
+		return ErrUnexpected
+	} else if err != nil {
+		return err
+	}
+	return c.committer.Rename(ctx, options.by, request, from.Dir.Tag, to.Dir.Tag)
 }
 
 // AttrChange lists attributes to set. Those that are nil stay.

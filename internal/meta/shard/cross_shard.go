@@ -220,6 +220,7 @@ func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision 
 	}
 	decision.Planned = position
 	decision.Moves, decision.Reaches, decision.Made = plan.Moves, plan.Reaches, plan.Made
+	decision.Whereabouts = plan.Whereabouts
 	return nil
 }
 

@@ -378,6 +378,8 @@ func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
 		return wire.Refused(syscall.EINVAL)
 	case (inode.Writer == 0 || request.Mark != 0) && !u.mayWriteMore(session, request.WriteBack) && !slices.Contains(inode.OpenIn, uint64(session)):
 		return wire.Denied(syscall.ENFILE, "the session, or its credential, has too many files open for writing")
+	case u.isHeldUnchanged(ino):
+		return errLeased(ino)
 	case request.Mark != 0:
 		return u.markMapped(session, inode, request.Mark)
 	case inode.Writer == 0:

@@ -41,6 +41,9 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 			return errReplan
 		}
 	}
+	if !u.areAsExpected(part.GetWhereabouts()) {
+		return wire.Unexpected
+	}
 	for _, edit := range part.GetLinks() {
 		if err := u.checkLink(edit); err != nil {
 			return err
@@ -61,6 +64,8 @@ func (u *update) checkLink(edit *pb.Part_LinkEdit) error {
 		return errReplan
 	case inode == nil || len(parents) == 0 && inode.UnnamedSince == nil:
 		return syscall.ENOENT
+	case !wire.IsAsExpected(edit.Expected, inode):
+		return wire.Unexpected
 	case edit.From == 0 && len(parents) >= realm.MaxLinks:
 		return syscall.EMLINK
 	case edit.To == 0 && ino.IsDir():

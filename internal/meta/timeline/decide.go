@@ -1,6 +1,8 @@
 package timeline
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"syscall"
 
@@ -18,7 +20,8 @@ func (u update) decide(decision *pb.Decision) *pb.Milestone {
 		return &pb.Milestone{Position: u.totals.Position}
 	}
 	if decision.Commit {
-		decision.Errno = uint32(u.checkMoves(decision.Moves))
+		decision.Errno = uint32(cmp.Or(u.checkWhereabouts(decision.Whereabouts), u.checkMoves(decision.Moves)))
+		decision.Whereabouts = nil
 		// A store that restarted after the prepare may already have listed what
 		// it must hold, so its acknowledgement must not count.
 		stale := decision.HoldersChecked != 0 && decision.HoldersChecked < u.totals.Reshuffled
@@ -34,6 +37,19 @@ func (u update) decide(decision *pb.Decision) *pb.Milestone {
 	u.putSession(session)
 	u.emit(&pb.Event{What: &pb.Event_Decision{Decision: decision}})
 	return &pb.Milestone{Position: u.totals.Position}
+}
+
+// checkWhereabouts refuses a step whose directory has been moved since its shards prepared.
+func (u update) checkWhereabouts(all []*pb.Whereabouts) syscall.Errno {
+	for _, expected := range all {
+		if _, below := u.distance(expected.Dir, expected.Top); !below {
+			return wire.Unexpected
+		}
+		if at, top := expected.TopAt, readDir(u.state, expected.Top); at != nil && (top.Parent != at.Dir || !bytes.Equal(top.Name, at.Name)) {
+			return wire.Unexpected
+		}
+	}
+	return 0
 }
 
 // checkMoves refuses what no single shard can see: a loop, a directory that would be

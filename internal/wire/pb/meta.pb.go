@@ -637,9 +637,10 @@ type Decision struct {
 	Made    *Inode            `protobuf:"bytes,7,opt,name=made,proto3" json:"made,omitempty"`
 	Reaches []*Decision_Reach `protobuf:"bytes,8,rep,name=reaches,proto3" json:"reaches,omitempty"` // Directories that gain an inode of another shard.
 	// If not 0, holders were checked against the cluster map as of this position.
-	HoldersChecked uint64   `protobuf:"varint,9,opt,name=holders_checked,json=holdersChecked,proto3" json:"holders_checked,omitempty"`
-	Planned        uint64   `protobuf:"varint,40,opt,name=planned,proto3" json:"planned,omitempty"`             // The shards had applied this position when they prepared.
-	Overtaken      []uint64 `protobuf:"varint,100,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"` // See Outcome.
+	HoldersChecked uint64         `protobuf:"varint,9,opt,name=holders_checked,json=holdersChecked,proto3" json:"holders_checked,omitempty"`
+	Planned        uint64         `protobuf:"varint,40,opt,name=planned,proto3" json:"planned,omitempty"`             // The shards had applied this position when they prepared.
+	Overtaken      []uint64       `protobuf:"varint,100,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"` // See Outcome.
+	Whereabouts    []*Whereabouts `protobuf:"bytes,1500,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`    // From level 5 on: those of all parts, since no shard can lock them.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -744,6 +745,13 @@ func (x *Decision) GetOvertaken() []uint64 {
 	return nil
 }
 
+func (x *Decision) GetWhereabouts() []*Whereabouts {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
+}
+
 // Part is one shard's share of a step, with what it takes for granted. While it
 // is prepared, it is also the lock on those things.
 type Part struct {
@@ -755,6 +763,7 @@ type Part struct {
 	Tags              []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`                                                     // The part gets ESTALE if one of these inodes has another.
 	Receiving         []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                                           // As in Step.
 	DatesPredecessors bool                   `protobuf:"varint,762,opt,name=dates_predecessors,json=datesPredecessors,proto3" json:"dates_predecessors,omitempty"` // As in Step.
+	Whereabouts       []*Whereabouts         `protobuf:"bytes,1500,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`                                      // From level 5 on.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -836,6 +845,13 @@ func (x *Part) GetDatesPredecessors() bool {
 		return x.DatesPredecessors
 	}
 	return false
+}
+
+func (x *Part) GetWhereabouts() []*Whereabouts {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
 }
 
 type Prepared struct {
@@ -5363,6 +5379,7 @@ type Part_LinkEdit struct {
 	Follows       *Vacancy      `protobuf:"bytes,763,opt,name=follows,proto3" json:"follows,omitempty"`
 	GetsFinalName bool          `protobuf:"varint,764,opt,name=gets_final_name,json=getsFinalName,proto3" json:"gets_final_name,omitempty"` // From level 3 on. It is not merely put aside.
 	TakesAlong    []*Forerunner `protobuf:"bytes,766,rep,name=takes_along,json=takesAlong,proto3" json:"takes_along,omitempty"`             // From level 3 on: those that a directory has had through its ancestors.
+	Expected      *Expected     `protobuf:"bytes,1500,opt,name=expected,proto3" json:"expected,omitempty"`                                  // From level 5 on. While the part is prepared, no change may make its contents or ctime untrue.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5449,6 +5466,13 @@ func (x *Part_LinkEdit) GetGetsFinalName() bool {
 func (x *Part_LinkEdit) GetTakesAlong() []*Forerunner {
 	if x != nil {
 		return x.TakesAlong
+	}
+	return nil
+}
+
+func (x *Part_LinkEdit) GetExpected() *Expected {
+	if x != nil {
+		return x.Expected
 	}
 	return nil
 }
@@ -6733,7 +6757,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04home\x18x \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03try\x18\x04 \x01(\x04R\x03try\x12\x13\n" +
-	"\x04lane\x18\xd6\x03 \x01(\rR\x04lane\"\xd9\x03\n" +
+	"\x04lane\x18\xd6\x03 \x01(\rR\x04lane\"\x92\x04\n" +
 	"\bDecision\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x14\n" +
@@ -6744,14 +6768,15 @@ const file_meta_proto_rawDesc = "" +
 	"\areaches\x18\b \x03(\v2\x17.realmfs.Decision.ReachR\areaches\x12'\n" +
 	"\x0fholders_checked\x18\t \x01(\x04R\x0eholdersChecked\x12\x18\n" +
 	"\aplanned\x18( \x01(\x04R\aplanned\x12\x1c\n" +
-	"\tovertaken\x18d \x03(\x04R\tovertaken\x1aD\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertaken\x127\n" +
+	"\vwhereabouts\x18\xdc\v \x03(\v2\x14.realmfs.WhereaboutsR\vwhereabouts\x1aD\n" +
 	"\x04Move\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xf2\x05\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xdb\x06\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
@@ -6759,12 +6784,13 @@ const file_meta_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
 	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x123\n" +
 	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x12.\n" +
-	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessors\x1a\x80\x01\n" +
+	"\x12dates_predecessors\x18\xfa\x05 \x01(\bR\x11datesPredecessors\x127\n" +
+	"\vwhereabouts\x18\xdc\v \x03(\v2\x14.realmfs.WhereaboutsR\vwhereabouts\x1a\x80\x01\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12)\n" +
-	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\x8e\x02\n" +
+	"\x06leaves\x18\xfa\x05 \x01(\v2\x10.realmfs.VacancyR\x06leaves\x1a\xbe\x02\n" +
 	"\bLinkEdit\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -6774,7 +6800,8 @@ const file_meta_proto_rawDesc = "" +
 	"\afollows\x18\xfb\x05 \x01(\v2\x10.realmfs.VacancyR\afollows\x12'\n" +
 	"\x0fgets_final_name\x18\xfc\x05 \x01(\bR\rgetsFinalName\x125\n" +
 	"\vtakes_along\x18\xfe\x05 \x03(\v2\x13.realmfs.ForerunnerR\n" +
-	"takesAlong\x1a)\n" +
+	"takesAlong\x12.\n" +
+	"\bexpected\x18\xdc\v \x01(\v2\x11.realmfs.ExpectedR\bexpected\x1a)\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +
@@ -7322,41 +7349,43 @@ var file_meta_proto_goTypes = []any{
 	(*Restore)(nil),                        // 77: realmfs.Restore
 	(*EditCounts)(nil),                     // 78: realmfs.EditCounts
 	(*Inode)(nil),                          // 79: realmfs.Inode
-	(*Changes)(nil),                        // 80: realmfs.Changes
-	(*Reservation)(nil),                    // 81: realmfs.Reservation
-	(*Header)(nil),                         // 82: realmfs.Header
-	(*LogPoint)(nil),                       // 83: realmfs.LogPoint
-	(*Holder)(nil),                         // 84: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 85: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 86: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 87: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 88: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 89: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 90: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 91: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 92: realmfs.KeepRequest
-	(*Chore)(nil),                          // 93: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 94: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 95: realmfs.HoldPinsRequest
-	(*TakeRequest)(nil),                    // 96: realmfs.TakeRequest
-	(*Cluster)(nil),                        // 97: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 98: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 99: realmfs.Recovery
-	(*Session)(nil),                        // 100: realmfs.Session
-	(*Place)(nil),                          // 101: realmfs.Place
-	(*Schedule)(nil),                       // 102: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 103: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 104: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 105: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 106: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 107: realmfs.StripeCommand
-	(*Mark)(nil),                           // 108: realmfs.Mark
-	(*Forerunner)(nil),                     // 109: realmfs.Forerunner
-	(*Outcome)(nil),                        // 110: realmfs.Outcome
-	(*Empty)(nil),                          // 111: realmfs.Empty
-	(*TreeEdit)(nil),                       // 112: realmfs.TreeEdit
-	(*Lock)(nil),                           // 113: realmfs.Lock
-	(*Entry)(nil),                          // 114: realmfs.Entry
+	(*Whereabouts)(nil),                    // 80: realmfs.Whereabouts
+	(*Changes)(nil),                        // 81: realmfs.Changes
+	(*Reservation)(nil),                    // 82: realmfs.Reservation
+	(*Header)(nil),                         // 83: realmfs.Header
+	(*LogPoint)(nil),                       // 84: realmfs.LogPoint
+	(*Holder)(nil),                         // 85: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 86: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 87: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 88: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 89: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 90: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 91: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 92: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 93: realmfs.KeepRequest
+	(*Chore)(nil),                          // 94: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 95: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 96: realmfs.HoldPinsRequest
+	(*TakeRequest)(nil),                    // 97: realmfs.TakeRequest
+	(*Cluster)(nil),                        // 98: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 99: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 100: realmfs.Recovery
+	(*Session)(nil),                        // 101: realmfs.Session
+	(*Place)(nil),                          // 102: realmfs.Place
+	(*Schedule)(nil),                       // 103: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 104: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 105: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 106: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 107: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 108: realmfs.StripeCommand
+	(*Mark)(nil),                           // 109: realmfs.Mark
+	(*Forerunner)(nil),                     // 110: realmfs.Forerunner
+	(*Outcome)(nil),                        // 111: realmfs.Outcome
+	(*Empty)(nil),                          // 112: realmfs.Empty
+	(*TreeEdit)(nil),                       // 113: realmfs.TreeEdit
+	(*Lock)(nil),                           // 114: realmfs.Lock
+	(*Entry)(nil),                          // 115: realmfs.Entry
+	(*Expected)(nil),                       // 116: realmfs.Expected
 }
 var file_meta_proto_depIdxs = []int32{
 	72,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -7378,151 +7407,154 @@ var file_meta_proto_depIdxs = []int32{
 	47,  // 16: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
 	79,  // 17: realmfs.Decision.made:type_name -> realmfs.Inode
 	48,  // 18: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	49,  // 19: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	50,  // 20: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	80,  // 21: realmfs.Part.changes:type_name -> realmfs.Changes
-	51,  // 22: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	81,  // 23: realmfs.Part.receiving:type_name -> realmfs.Reservation
-	5,   // 24: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 25: realmfs.Prepared.part:type_name -> realmfs.Part
-	82,  // 26: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 27: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	14,  // 28: realmfs.FollowRequest.seeded:type_name -> realmfs.SeedMark
-	83,  // 29: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	83,  // 30: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 31: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 32: realmfs.Events.seed:type_name -> realmfs.Seed
-	36,  // 33: realmfs.Events.era:type_name -> realmfs.EraStart
-	83,  // 34: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	14,  // 35: realmfs.Seed.from:type_name -> realmfs.SeedMark
-	14,  // 36: realmfs.Seed.to:type_name -> realmfs.SeedMark
-	47,  // 37: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	72,  // 38: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	52,  // 39: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	73,  // 40: realmfs.Seed.map:type_name -> realmfs.MapChange
-	74,  // 41: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	82,  // 42: realmfs.AlertRequest.header:type_name -> realmfs.Header
-	82,  // 43: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	84,  // 44: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	55,  // 45: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
-	85,  // 46: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	86,  // 47: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	87,  // 48: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	88,  // 49: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 50: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	89,  // 51: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	53,  // 52: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	90,  // 53: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	91,  // 54: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	92,  // 55: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	22,  // 56: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	93,  // 57: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	94,  // 58: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	95,  // 59: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	96,  // 60: realmfs.TimelineCommand.take:type_name -> realmfs.TakeRequest
-	35,  // 61: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	97,  // 62: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	98,  // 63: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	54,  // 64: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
-	21,  // 65: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
-	83,  // 66: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	99,  // 67: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	75,  // 68: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	100, // 69: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 70: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	21,  // 71: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	56,  // 72: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	57,  // 73: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	76,  // 74: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	72,  // 75: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	15,  // 76: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	72,  // 77: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	101, // 78: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	101, // 79: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	15,  // 80: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	72,  // 81: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	72,  // 82: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	15,  // 83: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	102, // 84: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	72,  // 85: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	84,  // 86: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 87: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	103, // 88: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 89: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	59,  // 90: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	61,  // 91: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	62,  // 92: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	104, // 93: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	83,  // 94: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	105, // 95: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	63,  // 96: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	106, // 97: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	106, // 98: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	107, // 99: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	64,  // 100: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	65,  // 101: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	108, // 102: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	14,  // 103: realmfs.ShardTotals.seeded:type_name -> realmfs.SeedMark
-	109, // 104: realmfs.Vacancy.forerunners:type_name -> realmfs.Forerunner
-	82,  // 105: realmfs.VacancyRequest.header:type_name -> realmfs.Header
-	68,  // 106: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 107: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	110, // 108: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	71,  // 109: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	70,  // 110: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	69,  // 111: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	37,  // 112: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	111, // 113: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	77,  // 114: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	83,  // 115: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	83,  // 116: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	73,  // 117: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	74,  // 118: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	75,  // 119: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	112, // 120: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	72,  // 121: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	72,  // 122: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	38,  // 123: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	47,  // 124: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 125: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	72,  // 126: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	79,  // 127: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	82,  // 128: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	73,  // 129: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	76,  // 130: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	72,  // 131: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	82,  // 132: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 133: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	49,  // 134: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	79,  // 135: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	47,  // 136: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	72,  // 137: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	113, // 138: realmfs.Locks.locks:type_name -> realmfs.Lock
-	79,  // 139: realmfs.Remains.inode:type_name -> realmfs.Inode
-	84,  // 140: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	114, // 141: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	31,  // 142: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
-	79,  // 143: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
-	31,  // 144: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
-	109, // 145: realmfs.Part.LinkEdit.takes_along:type_name -> realmfs.Forerunner
-	5,   // 146: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	73,  // 147: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	58,  // 148: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	81,  // 149: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	60,  // 150: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	66,  // 151: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	67,  // 152: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	74,  // 153: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	15,  // 154: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	73,  // 155: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	76,  // 156: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	101, // 157: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	38,  // 158: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	159, // [159:159] is the sub-list for method output_type
-	159, // [159:159] is the sub-list for method input_type
-	159, // [159:159] is the sub-list for extension type_name
-	159, // [159:159] is the sub-list for extension extendee
-	0,   // [0:159] is the sub-list for field type_name
+	80,  // 19: realmfs.Decision.whereabouts:type_name -> realmfs.Whereabouts
+	49,  // 20: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	50,  // 21: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	81,  // 22: realmfs.Part.changes:type_name -> realmfs.Changes
+	51,  // 23: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	82,  // 24: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	80,  // 25: realmfs.Part.whereabouts:type_name -> realmfs.Whereabouts
+	5,   // 26: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 27: realmfs.Prepared.part:type_name -> realmfs.Part
+	83,  // 28: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 29: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	14,  // 30: realmfs.FollowRequest.seeded:type_name -> realmfs.SeedMark
+	84,  // 31: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	84,  // 32: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 33: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 34: realmfs.Events.seed:type_name -> realmfs.Seed
+	36,  // 35: realmfs.Events.era:type_name -> realmfs.EraStart
+	84,  // 36: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	14,  // 37: realmfs.Seed.from:type_name -> realmfs.SeedMark
+	14,  // 38: realmfs.Seed.to:type_name -> realmfs.SeedMark
+	47,  // 39: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	72,  // 40: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	52,  // 41: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	73,  // 42: realmfs.Seed.map:type_name -> realmfs.MapChange
+	74,  // 43: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	83,  // 44: realmfs.AlertRequest.header:type_name -> realmfs.Header
+	83,  // 45: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	85,  // 46: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	55,  // 47: realmfs.TimelineCommand.alerted:type_name -> realmfs.TimelineCommand.Alerted
+	86,  // 48: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	87,  // 49: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	88,  // 50: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	89,  // 51: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 52: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	90,  // 53: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	53,  // 54: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	91,  // 55: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	92,  // 56: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	93,  // 57: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	22,  // 58: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	94,  // 59: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	95,  // 60: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	96,  // 61: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	97,  // 62: realmfs.TimelineCommand.take:type_name -> realmfs.TakeRequest
+	35,  // 63: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	98,  // 64: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	99,  // 65: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	54,  // 66: realmfs.TimelineCommand.leaving:type_name -> realmfs.TimelineCommand.Leaving
+	21,  // 67: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	84,  // 68: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	100, // 69: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	75,  // 70: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	101, // 71: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 72: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	21,  // 73: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	56,  // 74: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	57,  // 75: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	76,  // 76: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	72,  // 77: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	15,  // 78: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	72,  // 79: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	102, // 80: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	102, // 81: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	15,  // 82: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	72,  // 83: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	72,  // 84: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	15,  // 85: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	103, // 86: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	72,  // 87: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	85,  // 88: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 89: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	104, // 90: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 91: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	59,  // 92: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	61,  // 93: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	62,  // 94: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	105, // 95: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	84,  // 96: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	106, // 97: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	63,  // 98: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	107, // 99: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	107, // 100: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	108, // 101: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	64,  // 102: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	65,  // 103: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	109, // 104: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	14,  // 105: realmfs.ShardTotals.seeded:type_name -> realmfs.SeedMark
+	110, // 106: realmfs.Vacancy.forerunners:type_name -> realmfs.Forerunner
+	83,  // 107: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 108: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 109: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	111, // 110: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 111: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 112: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 113: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	37,  // 114: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	112, // 115: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	77,  // 116: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	84,  // 117: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	84,  // 118: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 119: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 120: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 121: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	113, // 122: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 123: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 124: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	38,  // 125: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	47,  // 126: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 127: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 128: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 129: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	83,  // 130: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 131: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 132: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 133: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	83,  // 134: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 135: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	49,  // 136: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 137: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	47,  // 138: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 139: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	114, // 140: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 141: realmfs.Remains.inode:type_name -> realmfs.Inode
+	85,  // 142: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	115, // 143: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	31,  // 144: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 145: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	31,  // 146: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	110, // 147: realmfs.Part.LinkEdit.takes_along:type_name -> realmfs.Forerunner
+	116, // 148: realmfs.Part.LinkEdit.expected:type_name -> realmfs.Expected
+	5,   // 149: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 150: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 151: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	82,  // 152: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 153: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 154: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 155: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 156: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	15,  // 157: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 158: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 159: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	102, // 160: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	38,  // 161: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	162, // [162:162] is the sub-list for method output_type
+	162, // [162:162] is the sub-list for method input_type
+	162, // [162:162] is the sub-list for extension type_name
+	162, // [162:162] is the sub-list for extension extendee
+	0,   // [0:162] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -3380,6 +3380,7 @@ type Remove struct {
 	Place         *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
 	Dir           bool                   `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Remover       *Remover               `protobuf:"bytes,270,opt,name=remover,proto3" json:"remover,omitempty"`
+	Victim        *Expected              `protobuf:"bytes,1500,opt,name=victim,proto3" json:"victim,omitempty"` // It needs level 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3435,13 +3436,23 @@ func (x *Remove) GetRemover() *Remover {
 	return nil
 }
 
+func (x *Remove) GetVictim() *Expected {
+	if x != nil {
+		return x.Victim
+	}
+	return nil
+}
+
 type Rename struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            *Place                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	NoReplace     bool                   `protobuf:"varint,3,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
-	Exchange      bool                   `protobuf:"varint,4,opt,name=exchange,proto3" json:"exchange,omitempty"`
-	Remover       *Remover               `protobuf:"bytes,270,opt,name=remover,proto3" json:"remover,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	From      *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To        *Place                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	NoReplace bool                   `protobuf:"varint,3,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
+	Exchange  bool                   `protobuf:"varint,4,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	Remover   *Remover               `protobuf:"bytes,270,opt,name=remover,proto3" json:"remover,omitempty"`
+	// These need level 5.
+	Source        *Expected `protobuf:"bytes,1500,opt,name=source,proto3" json:"source,omitempty"`
+	Target        *Expected `protobuf:"bytes,1501,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3507,6 +3518,20 @@ func (x *Rename) GetExchange() bool {
 func (x *Rename) GetRemover() *Remover {
 	if x != nil {
 		return x.Remover
+	}
+	return nil
+}
+
+func (x *Rename) GetSource() *Expected {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Rename) GetTarget() *Expected {
+	if x != nil {
+		return x.Target
 	}
 	return nil
 }
@@ -6217,18 +6242,21 @@ const file_shard_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"5\n" +
 	"\aRemover\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x18\n" +
-	"\achecked\x18\x02 \x03(\x04R\achecked\"m\n" +
+	"\achecked\x18\x02 \x03(\x04R\achecked\"\x99\x01\n" +
 	"\x06Remove\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\bR\x03dir\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xb4\x01\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\x12*\n" +
+	"\x06victim\x18\xdc\v \x01(\v2\x11.realmfs.ExpectedR\x06victim\"\x8c\x02\n" +
 	"\x06Rename\x12\"\n" +
 	"\x04from\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x1e\n" +
 	"\x02to\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x02to\x12\x1d\n" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf6\b\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\x12*\n" +
+	"\x06source\x18\xdc\v \x01(\v2\x11.realmfs.ExpectedR\x06source\x12*\n" +
+	"\x06target\x18\xdd\v \x01(\v2\x11.realmfs.ExpectedR\x06target\"\xf6\b\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -6544,9 +6572,10 @@ var file_shard_proto_goTypes = []any{
 	(*Context)(nil),                 // 83: realmfs.Context
 	(*Quota)(nil),                   // 84: realmfs.Quota
 	(*Stamp)(nil),                   // 85: realmfs.Stamp
-	(*Xattr)(nil),                   // 86: realmfs.Xattr
-	(*Version)(nil),                 // 87: realmfs.Version
-	(*Acceptance)(nil),              // 88: realmfs.Acceptance
+	(*Expected)(nil),                // 86: realmfs.Expected
+	(*Xattr)(nil),                   // 87: realmfs.Xattr
+	(*Version)(nil),                 // 88: realmfs.Version
+	(*Acceptance)(nil),              // 89: realmfs.Acceptance
 }
 var file_shard_proto_depIdxs = []int32{
 	3,   // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
@@ -6622,50 +6651,53 @@ var file_shard_proto_depIdxs = []int32{
 	76,  // 70: realmfs.Link.place:type_name -> realmfs.Place
 	76,  // 71: realmfs.Remove.place:type_name -> realmfs.Place
 	39,  // 72: realmfs.Remove.remover:type_name -> realmfs.Remover
-	76,  // 73: realmfs.Rename.from:type_name -> realmfs.Place
-	76,  // 74: realmfs.Rename.to:type_name -> realmfs.Place
-	39,  // 75: realmfs.Rename.remover:type_name -> realmfs.Remover
-	35,  // 76: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	70,  // 77: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
-	71,  // 78: realmfs.SetAttr.provenance:type_name -> realmfs.SetAttr.Provenance
-	86,  // 79: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,   // 80: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	44,  // 81: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,   // 82: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	87,  // 83: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,   // 84: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	87,  // 85: realmfs.JudgeReply.successors:type_name -> realmfs.Version
-	75,  // 86: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,   // 87: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	87,  // 88: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	87,  // 89: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	75,  // 90: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,   // 91: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,   // 92: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	64,  // 93: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
-	72,  // 94: realmfs.ShardStatus.recalls:type_name -> realmfs.ShardStatus.Recall
-	2,   // 95: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,   // 96: realmfs.LossRequest.header:type_name -> realmfs.Header
-	87,  // 97: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,   // 98: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	87,  // 99: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,   // 100: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	87,  // 101: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	73,  // 102: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,   // 103: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	74,  // 104: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	63,  // 105: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
-	79,  // 106: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	83,  // 107: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	84,  // 108: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	88,  // 109: realmfs.SetAttr.Provenance.acceptance:type_name -> realmfs.Acceptance
-	85,  // 110: realmfs.SetAttr.Provenance.stamp:type_name -> realmfs.Stamp
-	77,  // 111: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	86,  // 73: realmfs.Remove.victim:type_name -> realmfs.Expected
+	76,  // 74: realmfs.Rename.from:type_name -> realmfs.Place
+	76,  // 75: realmfs.Rename.to:type_name -> realmfs.Place
+	39,  // 76: realmfs.Rename.remover:type_name -> realmfs.Remover
+	86,  // 77: realmfs.Rename.source:type_name -> realmfs.Expected
+	86,  // 78: realmfs.Rename.target:type_name -> realmfs.Expected
+	35,  // 79: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	70,  // 80: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
+	71,  // 81: realmfs.SetAttr.provenance:type_name -> realmfs.SetAttr.Provenance
+	87,  // 82: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,   // 83: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	44,  // 84: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,   // 85: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	88,  // 86: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,   // 87: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	88,  // 88: realmfs.JudgeReply.successors:type_name -> realmfs.Version
+	75,  // 89: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,   // 90: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	88,  // 91: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	88,  // 92: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	75,  // 93: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,   // 94: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,   // 95: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	64,  // 96: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
+	72,  // 97: realmfs.ShardStatus.recalls:type_name -> realmfs.ShardStatus.Recall
+	2,   // 98: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,   // 99: realmfs.LossRequest.header:type_name -> realmfs.Header
+	88,  // 100: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,   // 101: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	88,  // 102: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,   // 103: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	88,  // 104: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	73,  // 105: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,   // 106: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	74,  // 107: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	63,  // 108: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
+	79,  // 109: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	83,  // 110: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	84,  // 111: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	89,  // 112: realmfs.SetAttr.Provenance.acceptance:type_name -> realmfs.Acceptance
+	85,  // 113: realmfs.SetAttr.Provenance.stamp:type_name -> realmfs.Stamp
+	77,  // 114: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

@@ -32,8 +32,10 @@ type Plan struct {
 	Moves   []*pb.Decision_Move
 	Reaches []*pb.Decision_Reach
 	Made    *pb.Inode // Without its number.
-	time    int64
+	// Whereabouts are those of all parts.
+	Whereabouts []*pb.Whereabouts
 
+	time      int64
 	receiving []*pb.Reservation
 	dates     bool // See pb.Step.DatesPredecessors.
 }
@@ -61,7 +63,10 @@ func For(step *pb.Step, view View) (*Plan, error) {
 	case *pb.Step_Remove:
 		err = plan.remove(op.Remove, view)
 	case *pb.Step_Rename:
-		err = plan.rename(op.Rename, view)
+		if err = plan.rename(op.Rename, view); err == nil {
+			plan.expect(op.Rename.Source, op.Rename.From)
+			plan.expect(op.Rename.Target, op.Rename.To)
+		}
 	default:
 		return nil, wire.Refused(syscall.EINVAL)
 	}
@@ -262,6 +267,9 @@ func (p *Plan) remove(op *pb.Remove, view View) error {
 	if err != nil {
 		return err
 	}
+	if !meets(op.Victim, entry) {
+		return wire.Refused(wire.Unexpected)
+	}
 	if err := checkSticky(op.Remover, op.Place, entry, view); err != nil {
 		return err
 	}
@@ -270,6 +278,7 @@ func (p *Plan) remove(op *pb.Remove, view View) error {
 	}
 	p.setEntry(op.Place, entry, nil)
 	p.relink(entry.Ino, op.Place, nil)
+	p.expect(op.Victim, op.Place)
 	return nil
 }
 
@@ -317,6 +326,8 @@ func (p *Plan) rename(op *pb.Rename, view View) error {
 		return wire.Refused(syscall.ENOENT)
 	case op.NoReplace && target != nil:
 		return wire.Refused(syscall.EEXIST)
+	case !meets(op.Source, source) || !meets(op.Target, target):
+		return wire.Refused(wire.Unexpected)
 	case source.Ino == target.GetIno():
 		// Two names of one file: POSIX says to do nothing. But they were read one
 		// after the other, so the shards must check that both are there at once.
