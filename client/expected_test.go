@@ -84,6 +84,14 @@ func TestARemovalRefusesContentsThatHaveChangedOrAreBeingWritten(t *testing.T) {
 		w.ok(second(w.b.SetAttr(w.ctx, old.Node, client.AttrChange{Mtime: &mtime})))
 		w.fails(w.a.RemoveIf(w.ctx, at, false, old), client.ErrUnexpected)
 		w.holds(w.a, file, []byte("new"))
+
+		for w.stat(w.a, file).Writing { // The writer's mark goes soon after its close.
+			time.Sleep(time.Millisecond)
+		}
+		unchanged := w.asItIs(file)
+		unchanged.Ctime = w.stat(w.a, file).Ctime
+		w.ok(second(w.b.SetAttr(w.ctx, old.Node, client.AttrChange{Mode: new(uint32(0o600))})))
+		w.fails(w.a.RemoveIf(w.ctx, at, false, unchanged), client.ErrUnexpected)
 		w.ok(w.a.RemoveIf(w.ctx, at, false, w.asItIs(file)))
 	})
 }

@@ -112,6 +112,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if unplanned && step.GetSetLock() == nil && u.keptFrom(step.Receiving, wire.InodeOf(step)) {
 		return nil, syscall.EBUSY
 	}
+	if unplanned && step.GetSetLock() == nil && u.isHeldUnchanged(wire.InodeOf(step)) {
+		return nil, errLocked
+	}
 	switch op := step.Op.(type) {
 	case *pb.Step_SetAttr:
 		return u.setAttr(op.SetAttr, step.Time)

@@ -26,7 +26,7 @@ func (u *update) areAsExpected(all []*pb.Whereabouts) bool {
 // isHeldUnchanged reports whether an undecided step counts on an inode's contents or ctime, so that a change must wait for the decision.
 func (u *update) isHeldUnchanged(ino realm.Ino) bool {
 	holds := func(edit *pb.Part_LinkEdit) bool {
-		return realm.Ino(edit.Ino) == ino && edit.Expected.GetContents() != nil
+		return realm.Ino(edit.Ino) == ino && (edit.Expected.GetContents() != nil || edit.Expected.GetCtime() != 0)
 	}
 	for _, prepared := range u.prepared {
 		if slices.ContainsFunc(prepared.Part.GetLinks(), holds) {
