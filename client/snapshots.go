@@ -128,6 +128,10 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 // DeleteSnapshot deletes one of a directory's own snapshots. One that is held gives EPERM.
 // It takes a supervisor's credential, unless the snapshot reserves its directory.
 func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) error {
+	return c.deleteSnapshot(ctx, dir, name, nil)
+}
+
+func (c *Client) deleteSnapshot(ctx context.Context, dir Node, name string, expected *pb.Whereabouts) error {
 	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
 		if _, err := c.findSnapshot(ctx, dir, name); err != nil {
 			return err
@@ -138,7 +142,9 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 	token := c.tree.Cache().SurrenderSnapshotName(dir.Ino, name)
 	c.mu.Unlock()
 	reply, err := c.withTicket(ctx, dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
-		request := &pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Sequence: expectedSequence(ctx), Surrendered: token}
+		request := &pb.DeleteSnapshotRequest{
+			Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Sequence: expectedSequence(ctx), Surrendered: token, Whereabouts: expected,
+		}
 		reply, err := ask(ctx, c, wire.DeleteSnapshot, realm.Timeline, request)
 		if errors.Is(err, syscall.EACCES) { // A client does not know its role. The first refusal says best what that lacks.
 			if reply, err := ask(ctx, c, wire.DeleteMarker, realm.Timeline, request); err == nil || errors.Is(err, syscall.ENOENT) {

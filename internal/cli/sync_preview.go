@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -16,8 +17,15 @@ type syncAction struct {
 }
 
 func previewSync(cmd *cobra.Command, source, destination string, options copier.Options, asJSON bool) error {
+	var mu sync.Mutex
 	options.Report = func(problem copier.Problem) {
-		cmd.PrintErrf("would not be copied: %s: %v\n", printable(problem.Path), problem.Err)
+		mu.Lock()
+		defer mu.Unlock()
+		if problem.Lost == "" {
+			cmd.PrintErrf("would not be copied: %s: %v\n", printable(problem.Path), problem.Err)
+		} else {
+			cmd.PrintErrf("would not be kept: %s: %s: %v\n", printable(problem.Path), printable(problem.Lost), problem.Err)
+		}
 	}
 	run, err := send.Open(source, destination, options)
 	if err != nil {

@@ -18,8 +18,12 @@ func (r controlled) here() client.Node { return r.node.ID }
 
 func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.caller.Uid == uid }
 
-// DeleteSnapshot asks for what rmdir in .snap does, unless a process ends its own reservation.
 func (r controlled) DeleteSnapshot(name string, sequence uint64) error {
+	return r.DeleteSnapshotBelow(name, sequence, nil)
+}
+
+// DeleteSnapshotBelow asks for what rmdir in .snap does, unless a process ends its own reservation.
+func (r controlled) DeleteSnapshotBelow(name string, sequence uint64, below *client.Subtree) error {
 	switch dir, err := r.dir(fuse.W_OK | fuse.X_OK); {
 	case slices.Contains(r.receivers.heldBy(r.caller.Pid), client.Reservation{Dir: r.here().Ino, Sequence: sequence}):
 	case err != nil:
@@ -27,7 +31,7 @@ func (r controlled) DeleteSnapshot(name string, sequence uint64) error {
 	case dir.Mode&syscall.S_ISVTX != 0 && !r.isRootOr(dir.UID):
 		return syscall.EPERM
 	}
-	return r.client.DeleteSnapshot(client.OnlySnapshot(client.AsUser(r.ctx, r.caller.Uid), sequence), r.here(), name)
+	return r.client.DeleteSnapshotIf(client.OnlySnapshot(client.AsUser(r.ctx, r.caller.Uid), sequence), r.here(), name, below)
 }
 
 func (r controlled) Hold(name string, sequence uint64) (client.Snapshot, error) {

@@ -8,25 +8,28 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-func (r controlled) SetAbandoned(name string, abandoned bool) error {
-	return r.asOwnerOf(name, func(ctx context.Context, file client.Node) error {
+func (r controlled) SetAbandoned(name string, ino uint64, abandoned bool) error {
+	return r.asOwnerOf(name, ino, func(ctx context.Context, file client.Node) error {
 		_, err := r.client.SetAttr(ctx, file, client.AttrChange{Abandoned: &abandoned})
 		return err
 	})
 }
 
-func (r controlled) SetHistory(name string, history client.History) error {
-	return r.asOwnerOf(name, func(ctx context.Context, file client.Node) error { return r.client.SetHistory(ctx, file, history) })
+func (r controlled) SetHistory(name string, ino uint64, history client.History) error {
+	return r.asOwnerOf(name, ino, func(ctx context.Context, file client.Node) error { return r.client.SetHistory(ctx, file, history) })
 }
 
 // asOwnerOf allows a change to those who could chmod the file, or the directory itself if the name is empty.
-func (r controlled) asOwnerOf(name string, change func(context.Context, client.Node) error) error {
+// The name must have the given inode, unless that is 0.
+func (r controlled) asOwnerOf(name string, ino uint64, change func(context.Context, client.Node) error) error {
 	file, err := r.dir(fuse.X_OK)
 	if err == nil && name != "" {
 		file, err = r.client.Lookup(r.ctx, client.Place{Dir: r.node.ID, Name: name})
 	}
 	if err != nil {
 		return err
+	} else if ino != 0 && ino != file.Node.Ino {
+		return client.ErrUnexpected
 	}
 	ctx := r.ctx
 	if r.caller.Uid != 0 {

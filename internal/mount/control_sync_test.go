@@ -59,12 +59,15 @@ func TestOnlyItsOwnerSaysWhetherAFileIsAbandoned(t *testing.T) {
 		frame := client.Place{Dir: user.here(), Name: "frame"}
 		_, err := m.Make(m.Context(), frame, client.Spec{Mode: syscall.S_IFREG | 0o666, UID: user.caller.Uid + 1})
 		m.ok(err)
-		if err := user.SetAbandoned("frame", true); !errors.Is(err, syscall.EPERM) {
+		if err := user.SetAbandoned("frame", 0, true); !errors.Is(err, syscall.EPERM) {
 			m.Errorf("another user got %v", err)
 		}
 		user.caller.Uid++
+		if err := user.SetAbandoned("frame", user.here().Ino, true); !errors.Is(err, client.ErrUnexpected) {
+			m.Errorf("the mark for another inode got %v", err)
+		}
 		for _, want := range []bool{true, false} {
-			m.ok(user.SetAbandoned("frame", want))
+			m.ok(user.SetAbandoned("frame", 0, want))
 			if attr, err := m.Lookup(m.Context(), frame); err != nil || attr.Writing != want {
 				m.Errorf("unfinished is %v (%v), want %v", attr.Writing, err, want)
 			}

@@ -122,6 +122,9 @@ func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOu
 	if !isMeant(snapshot, request.Sequence) {
 		return refusal(syscall.ENOENT)
 	}
+	if expected := request.Whereabouts; expected != nil && u.checkWhereabouts([]*pb.Whereabouts{expected}) != 0 {
+		return refusal(wire.Unexpected)
+	}
 	if snapshot.Hold != nil {
 		return refusal(syscall.EPERM)
 	}

@@ -117,6 +117,7 @@ type message struct {
 	Holder    uint32 `json:",omitzero"`
 	History   counts `json:",omitzero"`
 	Cluster   uint64 `json:",omitzero"`
+	Within    Within `json:",omitzero"` // Also for purge.
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
@@ -224,12 +225,12 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		if page, err = dir.List(name, maxEntries); err == nil {
 			err = out.setEntries(page, in.WithRemovals)
 		}
-	case opRemoveFiles:
+	case opRemoveFiles, opRemoveDir, opReplace, opDeleteBelow:
 		err = serveRemoval(in, &out, dir)
 	case opSetAbandoned:
-		err = dir.SetAbandoned(name, in.Abandoned)
+		err = dir.SetAbandoned(name, in.From, in.Abandoned)
 	case opSetHistory:
-		err = dir.SetHistory(name, in.History.history(time.Now().UnixNano()))
+		err = dir.SetHistory(name, in.From, in.History.history(time.Now().UnixNano()))
 	case opWarm:
 		err = serveWarm(in, &out, dir)
 	case opGivenUp:

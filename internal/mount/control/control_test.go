@@ -46,9 +46,12 @@ func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, error) 
 }
 func (visitor) StopReceiving() {}
 
-func (visitor) RemoveFiles(_ string, files []Listed, _ int) ([]bool, error) {
-	return make([]bool, len(files)), nil
+func (visitor) RemoveFiles(_ string, files []Listed, _ int, _ *client.Subtree) ([]error, error) {
+	return make([]error, len(files)), nil
 }
+func (visitor) RemoveDir(string, uint64, *client.Subtree) error           { return nil }
+func (visitor) Replace(Listed, string, *client.Subtree) error             { return nil }
+func (visitor) DeleteSnapshotBelow(string, uint64, *client.Subtree) error { return nil }
 
 func (visitor) Draft(time.Duration) (client.Snapshot, error) { return largest(1), nil }
 func (visitor) NameDraft(string) (client.Snapshot, error)    { return largest(1), nil }
@@ -63,7 +66,8 @@ func FuzzEveryMessageGetsAReplyOrARefusal(f *testing.F) {
 	for _, request := range []string{
 		`{"Operation":"list"}`, `{"Operation":"create","Name":"eA=="}`, `{"Operation":"counters"}`,
 		`{"Operation":"entries"}`, `{"Operation":"hold"}`, `{"Operation":"next-schedule"}`, `{"Operation":"quotas"}`,
-		`{"Operation":"sizes","Subdirs":1000}`, `{"Operation":"remove-files","Chunk":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAng="}`,
+		`{"Operation":"sizes","Subdirs":1000}`, `{"Operation":"remove-expected","Chunk":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAJ4"}`,
+		`{"Operation":"replace"}`, `{"Operation":"remove-dir","Within":{"Top":1,"Parent":2}}`,
 		`{"Operation":"create","Flush":-1}`, `{"Operation":"format"}`, `{"Name":7}`, `null`, "\x00", "",
 	} {
 		f.Add([]byte(request))

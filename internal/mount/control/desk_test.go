@@ -42,8 +42,8 @@ func (visitor) SetHoldOf(uint32, string, uint64, bool) error           { return 
 func (visitor) AddSchedule(client.Schedule) (client.Schedule, error)   { return client.Schedule{}, nil }
 func (visitor) RemoveSchedule(uint64) error                            { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)           { return client.Schedule{}, nil }
-func (visitor) SetAbandoned(string, bool) error                        { return nil }
-func (visitor) SetHistory(string, client.History) error                { return nil }
+func (visitor) SetAbandoned(string, uint64, bool) error                { return nil }
+func (visitor) SetHistory(string, uint64, client.History) error        { return nil }
 func (visitor) Probe(string, uint64) error                             { return nil }
 func (visitor) GivenUp(string) (bool, error)                           { return false, nil }
 func (visitor) Warm(string, uint64) (uint64, error)                    { return 0, nil }

@@ -60,8 +60,8 @@ type Keeper interface {
 	Probe(name string, offset uint64) error
 	// Warm is client.File.Warm for a file in the directory.
 	Warm(name string, offset uint64) (bytes uint64, err error)
-	SetAbandoned(name string, abandoned bool) error
-	SetHistory(name string, history client.History) error
+	SetAbandoned(name string, ino uint64, abandoned bool) error
+	SetHistory(name string, ino uint64, history client.History) error
 	SetQuota(bytes, files uint64) error
 	QuotasAbove(after uint64) (quotas []client.Quota, more bool, err error)
 	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)

@@ -45,8 +45,9 @@ func Unfinished(dir string) (map[string]bool, error) {
 }
 
 // SetHistory is client.Client.SetHistory, for root and the file's owner. The empty name stands for the directory.
-func SetHistory(dir, name string, history client.History) error {
-	_, err := call(dir, message{Operation: opSetHistory, Name: []byte(name), History: countsOf(history)})
+// The error is client.ErrUnexpected if the name has another inode.
+func SetHistory(dir, name string, ino uint64, history client.History) error {
+	_, err := call(dir, message{Operation: opSetHistory, Name: []byte(name), From: ino, History: countsOf(history)})
 	return err
 }
 
@@ -56,9 +57,9 @@ func Cluster(dir string) (uint64, error) {
 	return out.Cluster, err
 }
 
-// SetAbandoned sets client.AttrChange.Abandoned, for root and the file's owner.
-func SetAbandoned(dir, name string, abandoned bool) error {
-	_, err := call(dir, message{Operation: opSetAbandoned, Name: []byte(name), Abandoned: abandoned})
+// SetAbandoned sets client.AttrChange.Abandoned, as SetHistory sets a history.
+func SetAbandoned(dir, name string, ino uint64, abandoned bool) error {
+	_, err := call(dir, message{Operation: opSetAbandoned, Name: []byte(name), From: ino, Abandoned: abandoned})
 	return err
 }
 

@@ -37,15 +37,15 @@ func (c *Copier) Apply(ctx context.Context, changes Changes) error {
 	}
 	// The names that a file already has come first, so that a new one becomes a link and not a copy.
 	if len(changes.Linked) > 0 {
-		(&walk{Copier: c, only: byDirectory(changes.Linked), patches: changes.Patches}).run(ctx)
+		(&walk{Copier: c, only: byDirectory(changes.Linked), patches: changes.Patches, leavesRecords: true}).run(ctx)
 	}
-	(&walk{Copier: c, only: byDirectory(changes.Visit), patches: changes.Patches}).run(ctx)
+	(&walk{Copier: c, only: byDirectory(slices.Concat(changes.Visit, changes.Linked)), patches: changes.Patches}).run(ctx)
 	return c.finish(ctx)
 }
 
 // Rearrange carries out only the removals and the renames.
 func (c *Copier) Rearrange(ctx context.Context, changes Changes) error {
-	r := rearrangement{Copier: c, Changes: changes, staging: temporaryName(), staged: map[string]string{}}
+	r := rearrangement{Copier: c, Changes: changes, staging: temporaryName(), staged: map[string]string{}, marked: map[identity]bool{}}
 	if err := r.run(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotApplied, err)
 	}
@@ -72,6 +72,7 @@ type rearrangement struct {
 	Changes
 	staging string            // Holds what is being renamed while its new name is not yet free.
 	staged  map[string]string // Where things are for now, by their new paths.
+	marked  map[identity]bool // See markWay.
 }
 
 func (r *rearrangement) run(ctx context.Context) error {
@@ -104,7 +105,7 @@ func (r *rearrangement) leaveOldPlaces(ctx context.Context) error {
 		case renamed:
 			err = r.move(from, to)
 		case !has(removed, path.Dir(from)): // Otherwise it goes with its directory.
-			err = r.inParent(from, func(dir *node, _ string) error { return r.remove(ctx, dir, from) })
+			err = r.inParent(from, func(dir *node, _ string) error { return r.remove(ctx, dir, from, Within{}) })
 		}
 		if err != nil {
 			return err
@@ -160,5 +161,6 @@ func (r *rearrangement) inParent(p string, act func(dir *node, name string) erro
 		return err
 	}
 	defer dir.close()
+	r.markWay(path.Dir(p))
 	return act(dir, path.Base(p))
 }

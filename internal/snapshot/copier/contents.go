@@ -36,7 +36,7 @@ type Extent struct{ Start, End int64 }
 func (w *walk) copyFile(ctx context.Context, e *entry, name string) error {
 	// Nobody else can open it before it has its owner and its mode.
 	mode := uint32(0o600)
-	if e.private { // The directory keeps others out, so most files can do without a chmod.
+	if e.parent.made { // The directory keeps others out, so most files can do without a chmod.
 		mode |= e.source.stat.Mode & 0o777
 	}
 	file, err := e.dir.create(name, mode)
@@ -54,6 +54,9 @@ func (w *walk) patchFile(ctx context.Context, e *entry, stale []Extent) (patched
 	}
 	if fits, err := holesAgree(e, stale); err != nil || !fits {
 		return false, nil //nolint:nilerr // The caller replaces the file.
+	}
+	if err := w.prepare(e.parent); err != nil {
+		return false, err
 	}
 	file, err := e.old.reopen(os.O_WRONLY)
 	if err != nil {
@@ -115,13 +118,21 @@ func (w *walk) fill(ctx context.Context, e *entry, name string, file *node, part
 	if err == nil {
 		err = w.keepAttributes(e.path, e.source, file)
 	}
+	if err != nil {
+		_ = file.examine() // Without that it stays, and the next run finds that it lacks its time.
+	}
+	if err != nil || e.parent.isUnfinished(e.name) {
+		w.abandon(e.dir, name, file)
+	}
 	err = cmp.Or(err, file.file.Close())
 	if err == nil && written != nil {
 		err = t.verify(ctx, written)
 	}
-	if err != nil && name == e.name && e.old != nil {
-		// A patched file may have its new time, so the next run would take it for sound.
-		_ = retry(func() error { return unix.Unlinkat(e.dir.fd(), name, 0) })
+	if err != nil && name == e.name {
+		// It may have its new time, so the next run would take it for sound. Finished contents would count against that run's, as written again.
+		w.abandon(e.dir, name, file)
+		file.stat.Ctim = unix.Timespec{}
+		_ = w.unlink(e.dir, file, e.path, Within{})
 	}
 	return err
 }

@@ -2,8 +2,8 @@
 // systems, with many files in flight at once. It keeps contents, holes, owners, modes,
 // times, hard links and extended attributes, which include ACLs.
 //
-// It stores nothing of its own. A file gets its time of modification last, so one that a
-// crash has left unfinished differs from its source, and the next run copies it again.
+// It stores nothing of its own, but for a marker in the directories that it has not finished. A file gets its
+// time of modification last, so one that a crash has left unfinished differs from its source, and the next run copies it again.
 //
 // It reaches every name through its open directory and follows no symbolic link. So a user
 // who changes either tree during root's copy cannot lead it anywhere else.
@@ -44,9 +44,11 @@ type Options struct {
 	MayRemove func(path string) bool
 	// Keeper, if set, is the top of an earlier state of the destination. Only what that has too is removed.
 	Keeper string
-	// TakeSnapshot, if set, is called for each file system of the destination, before the first thing there is removed,
-	// replaced or given other attributes. That is then done only to what the snapshot has. Only Copy heeds it.
-	TakeSnapshot TakeSnapshot
+	// UndoFor, if set, is called for each file system of the destination, with a path that leads to its top and with that's place in the
+	// destination. It returns nil for one without snapshots. Only what the snapshot has is then removed, replaced or changed. Only Copy heeds it.
+	UndoFor func(dir, place string) (Undo, error)
+	// HasSnapshots, if set, reports whether a directory of the destination has any of its own.
+	HasSnapshots func(dir string) bool
 	// WasEmpty says that the destination had no names and no extended attributes, so its own attributes need not be kept.
 	WasEmpty bool
 	// DryRun keeps Open from making and locking the destination. Only Preview may follow.
@@ -60,8 +62,12 @@ type Options struct {
 	Inherited map[string][]byte
 	// NoReadAhead has the flags of open(2) that keep the source from reading ahead, if there are any.
 	NoReadAhead int
-	// SourceMarks and DestinationMarks are nil for a file system that does not know which files are unfinished.
-	SourceMarks, DestinationMarks Marks
+	// DestinationMarks is nil for a file system that does not know which files are unfinished.
+	DestinationMarks Marks
+	// ReadRecords, if set, is called for each pair of directories before any of their files is read. The second may just have been made.
+	ReadRecords func(source, destination string, made bool) (Records, error)
+	// First, if set, is the name of the directories that say how their neighbours are to be judged. They are copied before those.
+	First string
 	// AwaitCloses keeps the copy from ending before the destination has noted that its files are closed.
 	AwaitCloses bool
 	// VolumeOf may be nil.
@@ -120,6 +126,7 @@ type Copier struct {
 	links links
 
 	undoPoints sync.Map // By path.
+	relinked   sync.Map // By identity, the files of the destination whose other names this run may make or remove.
 
 	checked, copied, renamed, removed, extra, bytes, reused, failed, notKept, setAside atomic.Int64
 }
@@ -202,9 +209,10 @@ func (c *Copier) Counts() Counts {
 	}
 }
 
-// fail reports an error, unless it is nil or the copy's own cancellation.
-func (c *Copier) fail(path string, err error) {
-	if err != nil && !errors.Is(err, context.Canceled) {
+// fail reports an error of the work in a directory, unless it is nil, the copy's own cancellation or errPreviewed.
+func (c *Copier) fail(dir *directory, path string, err error) {
+	if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errPreviewed) {
+		dir.failed.Store(true)
 		c.failed.Add(1)
 		c.Report(Problem{Path: path, Err: plain(err)})
 	}

@@ -69,8 +69,9 @@ func TestACopyKeepsLinksHolesAndAttributesAndIsNotMadeTwice(t *testing.T) {
 }
 
 func TestOnlyLeftoversOfACopyAreRemovedUnasked(t *testing.T) {
-	p := newTrees(t, `touch from/name; mkdir to/name to/extra; touch to/name/precious to/extra/precious to/`+temporaryPrefix+`1`)
-	if counts := p.run(Options{}, (*Copier).Copy); counts != (Counts{Checked: 1, Removed: 1, Extra: 1, Failed: 1}) {
+	p := newTrees(t, `touch from/name; mkdir to/name to/extra; touch to/name/precious to/extra/precious to/`+temporaryName()+`
+		for name in notes ABCDEFGHIJKLMNOPQRSTUVWXYZ unfinished; do echo precious >to/`+temporaryPrefix+`$name; done`)
+	if counts := p.run(Options{}, (*Copier).Copy); counts != (Counts{Checked: 1, Removed: 1, Extra: 4, Failed: 1}) {
 		t.Errorf("the run did %+v", counts)
 	}
 	p.shell(`[[ -e to/name/precious && -e to/extra/precious ]]`)

@@ -2,45 +2,43 @@ package copier
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"os"
 	"path"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/realm"
 )
-
-// temporaryPrefix begins the names that a copy uses for a moment. The source has no such
-// name, so the next run removes any that a crash has left.
-const temporaryPrefix = ".realmfs-sync-"
-
-func temporaryName() string { return temporaryPrefix + rand.Text() }
-
-func isTemporary(p string) bool { return strings.HasPrefix(path.Base(p), temporaryPrefix) }
 
 var errDirInTheWay = errors.New("the destination has a directory of this name, which was not removed")
 
 // entry is one name in a pair of directories.
 type entry struct {
+	parent     *directory
 	dir        *node // In the destination.
 	name, path string
 	source     *node
 	old        *node // What the destination has under this name, or nil.
-	private    bool  // No other user can enter dir.
-	written    bool  // This run has given it its contents.
+	Outcome
 }
 
 // mend makes one name equal in both trees. If it is a directory, that only joins the queue.
 func (w *walk) mend(ctx context.Context, dir *directory, name string, mayExist bool) (err error) {
 	w.checked.Add(1)
-	e := &entry{dir: dir.destination, name: name, path: path.Join(dir.path, name), private: dir.made}
+	e := &entry{parent: dir, dir: dir.destination, name: name, path: path.Join(dir.path, name)}
+	defer func() { dir.noteOutcome(name, e.Outcome) }()
 	if e.source, err = dir.source.child(name); err != nil {
 		return err
 	}
 	defer e.source.close()
-	defer func() { dir.written.Store(name, e.written) }()
+	if name == realm.CopyMarker && !dir.foundMarker && w.tell == nil { // The source's own takes the place of this run's.
+		if err := w.prepare(dir); err != nil {
+			return err
+		}
+		mayExist = true
+	}
 	if mayExist {
 		if e.old, err = e.dir.child(name); err != nil && !errors.Is(err, unix.ENOENT) {
 			return err
@@ -51,23 +49,22 @@ func (w *walk) mend(ctx context.Context, dir *directory, name string, mayExist b
 		if e.old.isDir() && !w.mayRemove(e.path) {
 			return errDirInTheWay
 		}
-		if err := w.remove(ctx, e.dir, e.path); err != nil {
+		if err := w.removeName(ctx, dir, e.path, Replace); err != nil {
 			return err
 		}
 		e.old = nil
 	}
-	switch {
-	case e.source.isDir():
+	if e.source.isDir() {
 		w.add(dir, e.path)
 		return nil
-	case e.source.stat.Nlink > 1:
+	}
+	e.Copied, e.Size, e.Mtime = e.source.kind() == unix.S_IFREG, e.source.stat.Size, e.source.stat.Mtim.Nano()
+	if e.source.stat.Nlink > 1 {
 		err = w.mendLinked(ctx, e)
-	default:
+	} else {
 		err = w.mendFile(ctx, e)
 	}
-	if err == nil {
-		w.keepMark(dir, name)
-	}
+	e.Copied = e.Copied && err == nil
 	return err
 }
 
@@ -90,6 +87,9 @@ func (w *walk) mendFile(ctx context.Context, e *entry) error {
 // reuse mends the old file in its place, if that is possible.
 func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 	stale, known := w.patches[e.path]
+	if records := e.parent.records; records != nil && records.IsUnfinishedCopy(e.name) {
+		return false, nil
+	}
 	if e.old.stat.Nlink > 1 && (len(stale) > 0 || !e.looksSame()) && !w.patchesAllNames(e.old) {
 		return false, nil // Its other names, which may be outside the destination, must keep what they have.
 	}
@@ -106,10 +106,16 @@ func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 	} else if !same || err != nil {
 		return false, err
 	}
-	if w.TakeSnapshot != nil && !e.looksSame() {
-		if err := w.allowLoss(e.dir, e.path); err != nil {
+	if (w.UndoFor != nil || w.tell != nil) && !e.looksSame() {
+		if w.announce(Change, e.path) != nil {
+			return true, nil
+		} else if err := w.allowLoss(e.old, e.path); err != nil {
 			return false, err
 		}
+		e.kept = true
+	}
+	if w.tell != nil {
+		return true, nil
 	}
 	return true, w.keepAttributes(e.path, e.source, e.old)
 }
@@ -184,20 +190,26 @@ func (c *Copier) sameContents(ctx context.Context, e *entry) (bool, error) {
 // replace has a new inode made under a name that it passes on. An old file stays whole
 // until the new one is.
 func (w *walk) replace(e *entry, create func(name string) error) error {
-	name := e.name
+	name, action := e.name, Add
 	if e.old != nil {
-		name = temporaryName()
+		name, action = temporaryName(), Replace
 	}
-	err := create(name)
-	if err == nil && name != e.name {
-		err = w.allowLoss(e.dir, e.path)
+	err := w.announce(action, e.path)
+	if err == nil && e.old != nil {
+		err = w.allowLoss(e.old, e.path)
 	}
-	if err == nil && name != e.name {
-		err = retry(func() error { return unix.Renameat(e.dir.fd(), name, e.dir.fd(), e.name) })
+	if err == nil {
+		err = w.prepare(e.parent)
 	}
-	if e.written = err == nil; e.written {
+	if err != nil {
+		return err
+	}
+	if err = create(name); err == nil && e.old != nil {
+		err = w.renameOver(e, name)
+	}
+	if e.Written = err == nil; e.Written {
 		w.copied.Add(1)
-	} else if !errors.Is(err, unix.EEXIST) { // Then the name is somebody else's.
+	} else if e.old != nil {
 		_ = retry(func() error { return unix.Unlinkat(e.dir.fd(), name, 0) })
 	}
 	return err

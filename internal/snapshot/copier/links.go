@@ -2,6 +2,7 @@ package copier
 
 import (
 	"context"
+	"errors"
 	"path"
 	"sync"
 
@@ -30,9 +31,10 @@ func lifeOf(n *node) life {
 }
 
 type firstName struct {
-	path string
-	done chan struct{} // Once it is closed, err says whether the name was copied.
-	err  error
+	path    string
+	done    chan struct{} // Once it is closed, err says whether the name was copied.
+	err     error
+	written bool
 }
 
 func (l *links) meet(source *node, path string) (_ *firstName, isFirst bool) {
@@ -96,16 +98,22 @@ func (w *walk) mendLinked(ctx context.Context, e *entry) error {
 	if isFirst {
 		defer close(first.done)
 		first.err = w.mendFile(ctx, e)
+		first.written = e.Written
 		return first.err
 	}
 	<-first.done
-	if first.err != nil {
+	if errors.Is(first.err, errPreviewed) { // The file would be a new one.
+		return w.replace(e, nil)
+	} else if first.err != nil {
 		return w.mendFile(ctx, e)
 	}
 	err := w.link(e, first.path)
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errPreviewed) {
 		w.lose(e.path, "hard link", err)
 		return w.mendFile(ctx, e)
+	}
+	if w.UndoFor != nil && !first.written { // Its first name answers for its records, since the snapshot has that.
+		e.Copied = false
 	}
 	return err
 }
@@ -125,6 +133,9 @@ func (w *walk) link(e *entry, to string) error {
 		return nil
 	}
 	return w.replace(e, func(name string) error {
+		if w.UndoFor != nil {
+			w.relinked.Store(file.identity(), true)
+		}
 		return retry(func() error { return unix.Linkat(dir.fd(), path.Base(to), e.dir.fd(), name, 0) })
 	})
 }

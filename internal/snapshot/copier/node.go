@@ -149,16 +149,28 @@ func (n *node) close() {
 	}
 }
 
-// unlock lets a user other than root change a directory of their own, or a file's extended
-// attributes. The mode is put right with the other attributes.
-func (n *node) unlock() error {
-	needed := uint32(0o600)
+// isLocked reports whether a user other than root needs unlock to do all that she might with an inode of her own.
+func (n *node) isLocked() bool {
+	return os.Geteuid() != 0 && n.stat.Mode&n.ownersRights() != n.ownersRights() && int(n.stat.Uid) == os.Geteuid()
+}
+
+func (n *node) ownersRights() uint32 {
 	if n.isDir() {
-		needed = 0o700
+		return 0o700
 	}
-	if os.Geteuid() == 0 || n.stat.Mode&needed == needed || int(n.stat.Uid) != os.Geteuid() {
+	return 0o600
+}
+
+// unlock lets her change a directory, or a file's extended attributes. The mode is put right with the other attributes.
+func (n *node) unlock() error {
+	if !n.isLocked() {
 		return nil
 	}
-	n.stat.Mode |= needed
-	return retry(func() error { return unix.Chmod(n.path(), n.stat.Mode&permissions) })
+	return retry(func() error {
+		if err := unix.Chmod(n.path(), n.stat.Mode&permissions|n.ownersRights()); err != nil {
+			return err
+		}
+		n.stat.Mode |= n.ownersRights()
+		return nil
+	})
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"path"
+	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,87 +19,44 @@ type Action string
 const (
 	Add     Action = "add"
 	Replace Action = "replace"
-	Change  Action = "change" // Only attributes.
+	Change  Action = "change" // Only attributes or records.
 	Remove  Action = "remove"
 	Leave   Action = "leave" // Only the destination has it.
 )
 
-// preview is a walk that only reads, one name at a time, in order.
-type preview struct {
-	*Copier
-	tell func(action Action, path string)
-}
+// errPreviewed ends the work on a name whose action has been told. It is no failure.
+var errPreviewed = errors.New("this is a dry run")
 
-// Preview tells what Copy would do. It leaves out directories that would only get another time.
-// The Copier must have been opened with Options.DryRun.
+// Preview tells what Copy would do, in the order of the paths. It leaves out directories that would only get another time.
+// It is Copy's own walk, which stops short of each change. The Copier must have been opened with Options.DryRun.
 func (c *Copier) Preview(ctx context.Context, tell func(action Action, path string)) error {
 	if c.destination == nil {
 		tell(Add, ".")
 		return nil
 	}
-	p := preview{c, tell}
-	p.fail(".", p.compareDirs(ctx, &directory{path: ".", source: c.source, destination: c.destination}))
+	var mu sync.Mutex
+	actions := map[string]Action{}
+	(&walk{Copier: c, tell: func(action Action, path string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if actions[path] == "" {
+			actions[path] = action
+		}
+	}}).run(ctx)
+	namesOf := func(path string) []string { return strings.Split(strings.TrimPrefix(path+"/", "./"), "/") }
+	for _, path := range slices.SortedFunc(maps.Keys(actions), func(a, b string) int { return slices.Compare(namesOf(a), namesOf(b)) }) {
+		tell(actions[path], path)
+	}
 	return ctx.Err()
 }
 
-func (p preview) compareDirs(ctx context.Context, dir *directory) error {
-	if err := errors.Join(p.VolumeOf.keepOut(dir.source, p.destination), p.VolumeOf.keepOut(dir.destination, p.source)); err != nil {
-		return err
-	}
-	names, present, err := dir.list()
-	if err != nil {
-		return err
-	}
-	if !hasSameRights(dir.source, dir.destination) {
-		p.tell(Change, dir.path)
-	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, present)))) {
-		switch place := path.Join(dir.path, name); {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case !has(present, name):
-			p.tell(Add, place)
-		case has(names, name):
-			p.fail(place, p.compare(ctx, dir, name))
-		case p.mayRemove(place):
-			p.tell(Remove, place)
-		default:
-			p.tell(Leave, place)
-		}
-	}
-	return nil
-}
-
-// compare is for a name that both directories have.
-func (p preview) compare(ctx context.Context, dir *directory, name string) (err error) {
-	p.checked.Add(1)
-	e := &entry{path: path.Join(dir.path, name)}
-	if e.source, err = dir.source.child(name); err != nil {
-		return err
-	}
-	defer e.source.close()
-	if e.old, err = dir.destination.child(name); err != nil {
-		return err
-	}
-	defer e.old.close()
-	switch {
-	case e.source.isDir() && e.old.isDir():
-		return p.compareDirs(ctx, &directory{path: e.path, source: e.source, destination: e.old})
-	case e.old.isDir() && !p.mayRemove(e.path):
-		return errDirInTheWay
-	case e.old.kind() != e.source.kind():
-		p.tell(Replace, e.path)
+// announce comes before each action. In a preview it returns errPreviewed.
+func (w *walk) announce(action Action, path string) error {
+	if w.tell == nil {
 		return nil
 	}
-	same, err := p.sameContents(ctx, e)
-	switch {
-	case err != nil:
-	case !same:
-		p.tell(Replace, e.path)
-	case !e.looksSame():
-		p.tell(Change, e.path)
-	}
-	return err
+	w.tell(action, path)
+	return errPreviewed
 }
 
 // openForPreview returns nil for a destination that is yet to be made.

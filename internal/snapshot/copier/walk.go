@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // workersPerDir is how many names of one directory are worked on at a time. The kernel
@@ -25,6 +27,10 @@ type walk struct {
 	// patches has the files that are known to differ in just these parts.
 	patches map[string][]Extent
 	patched patchedNames
+	// leavesRecords is set if another walk follows, which comes to the same names. That keeps the records and removes the markers.
+	leavesRecords bool
+	// tell is set in a preview.
+	tell func(action Action, path string)
 
 	mu      sync.Mutex
 	waiting []*directory // The last is taken first, which keeps few directories open.
@@ -38,12 +44,22 @@ type directory struct {
 	path                string
 	source, destination *node
 	// made says that this run has made the destination, which no other user can enter until it is finished.
-	made bool
-	// hadOtherRights is set only if the destination's attributes are to be kept in a snapshot.
-	hadOtherRights bool
-	// unfinished has the source's names that have a mark, and marked has the destination's.
-	unfinished, marked map[string]bool
-	written            sync.Map // By name, entry.written.
+	made   bool
+	device uint64 // The destination's.
+	// The destination's time can be put back, or differs from the source's anyway.
+	mayRetime, isRetimed bool
+	foundMarker          bool
+	records              Records     // It may be nil.
+	failed               atomic.Bool // A name or a record in it was not copied.
+
+	mu       sync.Mutex
+	prepared bool // Its names can be changed, and it has its marker.
+	kept     bool // A snapshot has its attributes and its records.
+	outcomes map[string]Outcome
+
+	// While its Options.First is being copied, the other subdirectories are held back. The walk's mutex guards these.
+	holds bool
+	held  []*directory
 	// pending counts its own visit and its subdirectories. When the last of them
 	// ends, the directory gets its attributes, since any change in it would alter its time.
 	pending atomic.Int64
@@ -57,7 +73,7 @@ func (w *walk) run(ctx context.Context) {
 		workers.Go(func() {
 			for dir := w.next(); dir != nil; dir = w.next() {
 				if ctx.Err() == nil {
-					w.fail(dir.path, w.visit(ctx, dir))
+					w.fail(dir, dir.path, w.visit(ctx, dir))
 				}
 				w.leave(ctx, dir)
 			}
@@ -66,16 +82,32 @@ func (w *walk) run(ctx context.Context) {
 	workers.Wait()
 }
 
-func (w *walk) add(parent *directory, path string) {
-	dir := &directory{parent: parent, path: path}
+func (w *walk) add(parent *directory, p string) {
+	dir := &directory{parent: parent, path: p, outcomes: map[string]Outcome{}}
 	dir.pending.Store(1)
 	if parent != nil {
 		parent.pending.Add(1)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if parent != nil && parent.holds {
+		parent.held = append(parent.held, dir)
+		return
+	} else if parent != nil {
+		parent.holds = path.Base(p) == w.First
+	}
 	w.waiting = append(w.waiting, dir)
 	w.wake.Signal()
+}
+
+// releaseHeld follows the end of a subdirectory. If any are held, that was the first.
+func (w *walk) releaseHeld(dir *directory) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(dir.held) > 0 {
+		w.wake.Broadcast()
+	}
+	w.waiting, dir.held, dir.holds = append(w.waiting, dir.held...), nil, false
 }
 
 // next returns nil once the top directory is finished.
@@ -99,7 +131,12 @@ func (w *walk) leave(ctx context.Context, dir *directory) {
 			return
 		}
 		if dir.destination != nil && ctx.Err() == nil {
-			w.fail(dir.path, w.finishDir(dir))
+			w.fail(dir, dir.path, w.finishDir(dir))
+		}
+		if dir.parent != nil {
+			if w.releaseHeld(dir.parent); dir.failed.Load() && !dir.prepared { // It has no marker to show that.
+				dir.parent.failed.Store(true)
+			}
 		}
 		dir.source.close()
 		dir.destination.close()
@@ -110,14 +147,49 @@ func (w *walk) leave(ctx context.Context, dir *directory) {
 	w.wake.Broadcast()
 }
 
-// finishDir gives a directory its attributes.
+// finishDir removes a directory's marker, and gives it its attributes.
 func (w *walk) finishDir(dir *directory) error {
-	if dir.hadOtherRights {
-		if err := w.allowLoss(cmp.Or(dir.parent, dir).destination, dir.path); err != nil {
+	if !dir.failed.Load() && !w.leavesRecords {
+		if err := w.removeMarker(dir); err != nil {
 			return err
 		}
 	}
+	if w.UndoFor != nil && !dir.made || w.tell != nil {
+		if err := dir.destination.examine(); err != nil {
+			return err
+		}
+		if !hasSameRights(dir.source, dir.destination) {
+			if err := cmp.Or(w.announce(Change, dir.path), w.allowDirChange(dir)); err != nil {
+				return err
+			}
+		} else if dir.source.stat.Mtim != dir.destination.stat.Mtim {
+			w.beginUndo(dir.path)
+		}
+	}
+	if w.tell != nil {
+		return nil
+	}
 	return w.keepAttributes(dir.path, dir.source, dir.destination)
+}
+
+// allowDirChange is allowLoss for a directory's own attributes and records. It needs dir.mu while others work there or below.
+func (w *walk) allowDirChange(dir *directory) error {
+	if dir.made || dir.kept || w.WasEmpty {
+		return nil
+	}
+	err := w.allowLoss(dir.destination, dir.path)
+	dir.kept = err == nil
+	return err
+}
+
+func (w *walk) unlockDir(dir *directory) error {
+	if !dir.destination.isLocked() || w.tell != nil {
+		return nil
+	}
+	if err := w.allowDirChange(dir); err != nil {
+		return err
+	}
+	return dir.destination.unlock()
 }
 
 // enter opens both directories, and makes the second if need be.
@@ -137,11 +209,9 @@ func (w *walk) enter(dir *directory) (err error) {
 	}
 	dir.destination, err = to.open(name, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if errors.Is(err, unix.ENOENT) {
-		if err := retry(func() error { return unix.Mkdirat(to.fd(), name, 0o700) }); err != nil {
+		if err := w.makeDir(dir); err != nil {
 			return err
 		}
-		dir.made = true
-		w.copied.Add(1)
 		dir.destination, err = to.open(name, unix.O_PATH|unix.O_DIRECTORY, 0)
 	}
 	if err != nil {
@@ -152,13 +222,35 @@ func (w *walk) enter(dir *directory) (err error) {
 		dir.destination = nil // It must not get the attributes either.
 		return err
 	}
-	w.noteTop(dir)
-	dir.hadOtherRights = w.TakeSnapshot != nil && !dir.made && !w.WasEmpty && !hasSameRights(dir.source, dir.destination)
-	return dir.destination.unlock()
+	present := &dir.destination.stat
+	dir.device, dir.mayRetime, dir.isRetimed = present.Dev, dir.destination.mayRetime(), present.Mtim != dir.source.stat.Mtim
+	if err := w.noteTop(dir); err != nil || present.Mode&0o500 == 0o500 {
+		return err
+	}
+	return w.unlockDir(dir) // It could not even be listed.
+}
+
+func (w *walk) makeDir(dir *directory) error {
+	if err := w.announce(Add, dir.path); err != nil {
+		return err
+	} else if dir.parent == nil { // It has been removed since it was opened.
+		return unix.ENOENT
+	} else if err := w.prepare(dir.parent); err != nil {
+		return err
+	}
+	if err := retry(func() error { return unix.Mkdirat(dir.parent.destination.fd(), path.Base(dir.path), 0o700) }); err != nil {
+		return err
+	}
+	dir.made = true
+	w.copied.Add(1)
+	return nil
 }
 
 func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 	if err := w.enter(dir); err != nil {
+		return err
+	}
+	if err := w.readRecords(dir); err != nil {
 		return err
 	}
 	names := slices.Sorted(slices.Values(w.only[dir.path]))
@@ -167,18 +259,20 @@ func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 		if names, present, err = dir.list(); err != nil {
 			return err
 		}
-		w.removeExtra(ctx, dir, names, present)
 	}
-	if err := w.readMarks(dir); err != nil {
-		return err
-	}
-	w.each(ctx, dir, names, func(name string) error {
+	dir.foundMarker = (w.only != nil || has(present, realm.CopyMarker)) && hasMarker(dir.destination)
+	w.removeExtra(ctx, dir, names, present)
+	mend := func(name string) error {
 		if !has(present, name) && isHidden(dir.destination, name) {
 			return errReserved
 		}
 		return w.mend(ctx, dir, name, has(present, name) && !dir.made)
-	})
-	w.keepHistory(ctx, dir, w.only != nil)
+	}
+	if has(names, w.First) {
+		w.each(ctx, dir, []string{w.First}, mend)
+	}
+	w.each(ctx, dir, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == w.First }), mend)
+	w.keepRecords(ctx, dir)
 	return w.awaitCloses(ctx, dir, names)
 }
 
@@ -194,14 +288,37 @@ func (dir *directory) list() (source, destination []string, err error) {
 }
 
 func (w *walk) removeExtra(ctx context.Context, dir *directory, wanted, present []string) {
-	extra := slices.DeleteFunc(slices.Clone(present), func(name string) bool { return has(wanted, name) })
-	w.each(ctx, dir, extra, func(name string) error {
-		if !w.mayRemove(path.Join(dir.path, name)) {
-			w.extra.Add(1)
-			return nil
-		}
-		return w.remove(ctx, dir.destination, path.Join(dir.path, name))
+	extra := slices.DeleteFunc(slices.Clone(present), func(name string) bool {
+		return has(wanted, name) || name == realm.CopyMarker && dir.foundMarker
 	})
+	w.each(ctx, dir, extra, func(name string) error {
+		p := path.Join(dir.path, name)
+		if !w.mayRemove(p) {
+			w.extra.Add(1)
+			return w.announce(Leave, p)
+		}
+		return w.removeName(ctx, dir, p, Remove)
+	})
+}
+
+// removeName returns errPreviewed if that is all that keeps it from going on.
+func (w *walk) removeName(ctx context.Context, dir *directory, p string, action Action) error {
+	if w.tell == nil {
+		// A removal may be what makes room for the marker. If the directory cannot be changed, it says so itself.
+		if err := w.prepare(dir); err != nil && dir.isLocked() {
+			return err
+		}
+	}
+	if err := w.remove(ctx, dir.destination, p, Within{}); err != nil {
+		return err
+	}
+	return w.announce(action, p)
+}
+
+func (dir *directory) isLocked() bool {
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	return dir.destination.isLocked()
 }
 
 func has(sorted []string, name string) bool {
@@ -233,7 +350,7 @@ func (w *walk) each(ctx context.Context, dir *directory, names []string, work fu
 		working.Go(func() error {
 			w.slots <- struct{}{}
 			defer func() { <-w.slots }()
-			w.fail(path.Join(dir.path, name), work(name))
+			w.fail(dir, path.Join(dir.path, name), work(name))
 			return nil
 		})
 	}

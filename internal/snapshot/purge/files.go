@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,77 +10,63 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
-// removeFiles has the mount remove a page of files at once, and unlinks what that leaves.
+// removeFiles has the mount remove a page of files at once. It takes turns with the other directories. So a
+// save waits behind one page at most, and the slower the servers are, the less the purge asks of them.
 func (t *Tree) removeFiles(dir *os.File, d *directory, after string, page []control.Listed) error {
-	var plain []control.Listed
-	for _, file := range page {
-		if d.tried && !t.mayBeMountPoint(file) {
-			plain = append(plain, file)
-		} else if err := t.removeFile(dir, d, file.Name); err != nil {
-			return err
-		}
-	}
-	if len(plain) == 0 {
+	if len(page) == 0 {
 		return nil
 	}
-	left, err := t.removeAtOnce(dir, after, plain)
-	for i := 0; i < len(left) && err == nil; i++ {
-		err = t.removeFile(dir, d, left[i].Name)
+	for _, file := range page {
+		if !t.mayBeMountPoint(file) {
+			continue
+		}
+		if ino, err := inodeOf(dir, file.Name); err != nil || ino != 0 && ino != file.Ino {
+			return at(filepath.Join(d.path, file.Name), cmp.Or(err, errMountPoint))
+		}
 	}
-	if err == nil {
-		_, err = t.checkSnapshots(dir)
+	if err := t.removeInTurn(dir, d, after, page); err != nil {
+		return err
+	}
+	_, err := t.checkSnapshots(dir)
+	return err
+}
+
+func (t *Tree) removeInTurn(dir *os.File, d *directory, after string, files []control.Listed) error {
+	t.turn.Lock()
+	defer t.turn.Unlock()
+	if t.failure.Load() != nil {
+		return errStopped
+	}
+	outcomes, err := control.RemoveFiles(pathOf(dir), after, files, t.within)
+	for i, outcome := range outcomes {
+		if outcome == nil {
+			t.note(func() { t.RemovedFiles++ })
+		}
+		err = cmp.Or(err, at(filepath.Join(d.path, files[i].Name), explain(outcome)))
 	}
 	return err
 }
 
-// removeAtOnce takes turns with the other directories. So a save waits behind one page at most,
-// and the slower the servers are, the less the purge asks of them.
-func (t *Tree) removeAtOnce(dir *os.File, after string, files []control.Listed) (left []control.Listed, _ error) {
-	t.turn.Lock()
-	defer t.turn.Unlock()
-	if t.failure.Load() != nil {
-		return nil, errStopped
-	}
-	removed, err := control.RemoveFiles(pathOf(dir), after, files)
-	for i, file := range files {
-		if err != nil || !removed[i] { // Unlink tells what is wrong, and also works with an older mount.
-			left = append(left, file)
-		}
-	}
-	t.note(func() { t.RemovedFiles += len(files) - len(left) })
-	return left, nil
-}
-
-// removeFile examines a name just before it unlinks it.
-func (t *Tree) removeFile(dir *os.File, d *directory, name string) error {
-	found, err := d.confirm(dir, name)
-	if found && t.failure.Load() != nil {
-		return errStopped
-	}
-	if found {
-		if err = unlink(dir, name, 0); err == nil {
-			d.tried = true
-			t.note(func() { t.RemovedFiles++ })
-		}
-	}
-	return at(filepath.Join(d.path, name), err)
-}
-
-// confirm reports whether a file is still there. It fails unless that is as the survey has found it.
-func (d *directory) confirm(dir *os.File, name string) (found bool, _ error) {
-	var stat unix.Stat_t
-	switch err := retry(func() error { return unix.Fstatat(int(dir.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW) }); {
+// explain takes the outcome of a removal. A name that is gone counts as removed.
+func explain(err error) error {
+	switch {
 	case errors.Is(err, syscall.ENOENT):
-		return false, nil
-	case err != nil:
-		return false, err
-	case d.files[name] != control.Version{Ino: stat.Ino, Size: uint64(stat.Size), Mtime: stat.Mtim.Nano()}:
-		return false, ErrNew
+		return nil
+	case errors.Is(err, client.ErrUnexpected):
+		return errUnexpected
 	}
-	return true, nil
+	return err
+}
+
+// inodeOf returns 0 for a name that is gone.
+func inodeOf(dir *os.File, name string) (uint64, error) {
+	var stat unix.Stat_t
+	err := retry(func() error { return unix.Fstatat(int(dir.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
+	return stat.Ino, explain(err)
 }
 
 // mayBeMountPoint is true of what the mount might remove, and the kernel would not.

@@ -2,7 +2,8 @@
 //
 // It removes only what its survey has found, so the user can be shown that first. Anything
 // else, and any hold, stops it. It reaches every name through its open directory and follows no
-// symbolic link, so whoever changes the tree meanwhile cannot lead it anywhere else.
+// symbolic link, so whoever changes the tree meanwhile cannot lead it anywhere else. Each removal tells the
+// servers what it expects, and in which tree, so a save or a move that comes just before it stops it too.
 //
 // All files go, and the right to remove each directory is tried, before the first snapshot goes.
 // A purge that stops half way can be run again.
@@ -41,6 +42,7 @@ type Tree struct {
 
 	parent    *os.File
 	top       *directory
+	within    control.Within        // The top, in its place.
 	dirs      map[uint64]*directory // By inode.
 	snapshots map[uint64]bool       // By sequence.
 
@@ -48,7 +50,7 @@ type Tree struct {
 	workers     chan struct{}
 	failure     atomic.Pointer[error] // The first of any worker. It ends the use of the tree.
 	mu          sync.Mutex            // Guards what workers note.
-	turn        sync.Mutex            // See removeAtOnce.
+	turn        sync.Mutex            // See removeFiles.
 }
 
 func (t *Tree) note(change func()) {
@@ -82,10 +84,15 @@ func Open(path string) (*Tree, error) {
 	if t.parent, err = os.OpenFile(dir, unix.O_PATH|unix.O_DIRECTORY, 0); err != nil {
 		return nil, err
 	}
-	if t.top, err = t.survey(t.parent, t.Path); err != nil {
+	parent, err := inodeOf(t.parent, ".")
+	if err == nil {
+		t.top, err = t.survey(t.parent, t.Path)
+	}
+	if err != nil {
 		t.Close()
 		return nil, err
 	}
+	t.within = control.Within{Top: t.top.ino, Parent: parent, Name: []byte(name)}
 	return t, nil
 }
 
@@ -116,10 +123,10 @@ func (t *Tree) Remove() (err error) {
 	if t.mountPoints, err = mountPointNames(); err != nil {
 		return at(t.Path, err)
 	}
-	if err := removeIfBare(t.parent, nil, t.top); err != nil || t.top.removed {
+	if err := t.removeIfBare(t.parent, nil, t.top); err != nil || t.top.removed {
 		return at(t.Path, err)
 	}
-	if err := t.walk(t.parent, t.top, visitor{files: t.removeFiles, leave: removeIfBare}); err != nil || t.top.removed {
+	if err := t.walk(t.parent, t.top, visitor{files: t.removeFiles, leave: t.removeIfBare}); err != nil || t.top.removed {
 		return err
 	}
 	if err := t.Check(); err != nil {
@@ -129,9 +136,16 @@ func (t *Tree) Remove() (err error) {
 }
 
 // removeIfBare removes a directory unless it has names or snapshots. Either way, it fails if the caller may not.
-func removeIfBare(parent, _ *os.File, d *directory) error {
-	err := unlink(parent, filepath.Base(d.path), unix.AT_REMOVEDIR)
-	if errors.Is(err, syscall.ENOTEMPTY) {
+func (t *Tree) removeIfBare(parent, _ *os.File, d *directory) error {
+	name, within := filepath.Base(d.path), t.within
+	if d == t.top {
+		within = control.Within{}
+	}
+	err := control.RemoveDir(pathOf(parent), name, d.ino, within)
+	if d == t.top && errors.Is(err, syscall.EACCES) { // Only a directory that the caller may read takes messages.
+		err = retry(func() error { return unix.Unlinkat(int(parent.Fd()), name, unix.AT_REMOVEDIR) })
+	}
+	if err = explain(err); errors.Is(err, syscall.ENOTEMPTY) {
 		return nil
 	}
 	d.removed = err == nil
@@ -154,13 +168,13 @@ func (t *Tree) removeDir(parent, dir *os.File, d *directory) error {
 			if s.Dir != d.ino {
 				continue
 			}
-			if err := control.DeleteSnapshot(pathOf(dir), s); err == nil {
+			if err := control.DeleteSnapshotWithin(pathOf(dir), s, t.within); err == nil {
 				t.Deleted = append(t.Deleted, Snapshot{d.path, s})
-			} else if !errors.Is(err, syscall.ENOENT) { // Its schedule may have let it expire.
+			} else if err = explain(err); err != nil { // Its schedule may have let it expire.
 				return fmt.Errorf("snapshot %q: %w", s.Name, err)
 			}
 		}
-		if err := removeIfBare(parent, dir, d); err != nil || d.removed {
+		if err := t.removeIfBare(parent, dir, d); err != nil || d.removed {
 			return err
 		}
 	}

@@ -23,6 +23,7 @@ import (
 var ErrNew = errors.New("it is new or has changed, and was left alone")
 
 var (
+	errUnexpected = errors.New("it has changed, is being written or has been moved out of the tree, and was left alone")
 	errMountPoint = errors.New("it is a mount point")
 	errGone       = fmt.Errorf("%w", syscall.ENOENT) // Of a directory that was to be opened.
 	errStopped    = errors.New("the purge has failed elsewhere")
@@ -35,7 +36,6 @@ type directory struct {
 	files map[string]control.Version // All that is not a directory.
 	dirs  map[string]*directory
 
-	tried   bool // A file has been unlinked here, so the kernel, too, has judged the caller's right.
 	removed bool
 }
 
@@ -124,7 +124,7 @@ func (t *Tree) walk(parent *os.File, d *directory, visit visitor) (err error) {
 				subdirs = append(subdirs, entry.Name)
 			} else if d.files[entry.Name] == entry.Version {
 				files = append(files, entry)
-			} else if found, err := d.confirm(dir, entry.Name); found || err != nil {
+			} else if ino, err := inodeOf(dir, entry.Name); ino != 0 || err != nil {
 				return at(filepath.Join(d.path, entry.Name), cmp.Or(err, ErrNew))
 			}
 		}
@@ -231,14 +231,6 @@ func namesIn(dir *os.File) ([]string, error) {
 	defer listing.Close()
 	names, err := listing.Readdirnames(0)
 	return names, errors.Unwrap(err) // Its path is only a dot.
-}
-
-// unlink takes a name that is gone for removed.
-func unlink(dir *os.File, name string, flags int) error {
-	if err := retry(func() error { return unix.Unlinkat(int(dir.Fd()), name, flags) }); !errors.Is(err, syscall.ENOENT) {
-		return err
-	}
-	return nil
 }
 
 // pathOf leads to an open directory, whatever becomes of its name.

@@ -18,7 +18,7 @@ func CheckApart(source, destination string) error {
 
 // clusterOf is the copier.VolumeOf of realmfs.
 func clusterOf(dir string) (uint64, error) {
-	if marks, err := marksOf(dir, 0); marks == nil {
+	if mounted, err := isMounted(dir); !mounted {
 		return 0, err
 	}
 	return control.Cluster(dir)
@@ -42,7 +42,7 @@ func checkDestination(destination string) error {
 	if !inSnapDir {
 		return nil
 	}
-	if marks, err := marksOf(live+"/", 0); marks == nil {
+	if mounted, err := isMounted(live + "/"); !mounted {
 		return err
 	}
 	return fmt.Errorf("%s is in %s: give a live directory", destination, realm.SnapDir)

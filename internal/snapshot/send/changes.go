@@ -77,7 +77,7 @@ func changesSince(dir string, snapshot client.Snapshot) ([]client.Change, error)
 func untouchedBy(changes []client.Change) func(string) bool {
 	touched := map[string]bool{".": true}
 	for _, change := range changes {
-		if change.Kind == client.Removed || change.Kind == client.Changed && change.Dir {
+		if change.Kind == client.Removed || change.Kind == client.Changed && change.Dir || path.Base(change.Path) == realm.CopyMarker {
 			continue
 		}
 		for p := change.Path; !touched[p]; p = path.Dir(p) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,36 +15,41 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/snapshot/copier"
 )
 
 var errEmptySource = errors.New("the source is empty, and the destination is not; is the source mounted?")
 
 // copyPlainly is for all but a snapshot that goes into realmfs. Nobody is kept out of the destination, so a snapshot
-// is taken just before the first loss there, and what others save after that is left alone.
+// keeps what that had before the first change, and what others save after that is left alone.
 func (s *Send) copyPlainly(ctx context.Context) (result Result, err error) {
 	occupied, err := s.checkSource()
 	if err != nil {
 		return result, err
 	}
 	var mu sync.Mutex
+	var undos []*undo
 	name := KeptBySync + client.TimeName(time.Now())
 	s.WasEmpty = s.wasMissing || !occupied && !mayHaveXattrs(s.destination)
-	s.TakeSnapshot = func(dir, place string) (string, error) {
-		if marks, err := marksOf(dir, 0); marks == nil {
-			return "", err
-		}
-		if _, err := control.CreateSnapshot(dir, name, client.RollbackFlush); err != nil {
-			return "", err
+	s.UndoFor = func(dir, place string) (copier.Undo, error) {
+		if mounted, err := isMounted(dir); !mounted {
+			return nil, err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		result.Kept, result.KeptIn = name, append(result.KeptIn, filepath.Join(s.destination, place))
-		return path.Join(realm.SnapDir, name), nil
+		undos = append(undos, &undo{dir: dir, name: name, onKept: func() {
+			mu.Lock()
+			defer mu.Unlock()
+			result.Kept, result.KeptIn = name, append(result.KeptIn, filepath.Join(s.destination, place))
+		}})
+		return undos[len(undos)-1], nil
 	}
 	err = s.Copy(ctx)
+	for _, u := range undos {
+		u.close()
+	}
 	slices.Sort(result.KeptIn)
 	return result, err
 }
@@ -66,7 +70,7 @@ func (s *Send) checkSource() (occupied bool, _ error) {
 // isOfSnapshot reports whether the source is the top of a snapshot, on which nothing can be waiting to be mounted.
 func (s *Send) isOfSnapshot() bool {
 	source, err := workdir.Resolve(s.source)
-	return err == nil && s.SourceMarks != nil && filepath.Base(filepath.Dir(source)) == realm.SnapDir
+	return err == nil && s.fromRealmfs && filepath.Base(filepath.Dir(source)) == realm.SnapDir
 }
 
 // mayHaveXattrs tells a directory that has been given an ACL or a range from one that was only made.

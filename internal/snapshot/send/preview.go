@@ -24,6 +24,7 @@ func (s *Send) preparePreview() error {
 		_, err := s.checkSource()
 		return err
 	}
+	s.SetAside = s.makeAside // A preview only asks whether there is one.
 	history, err := ReadHistory(s.liveDir, s.destination)
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/copier"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // These start the names of the snapshots that keep a destination's own changes.
@@ -60,8 +61,9 @@ type Send struct {
 	OnReserved func()
 	OnReady    func(kept string)
 
-	source, destination string
-	wasMissing          bool // Open has made the destination, unless this is a dry run.
+	source, destination      string
+	wasMissing               bool // Open has made the destination, unless this is a dry run.
+	fromRealmfs, intoRealmfs bool
 
 	// The rest is set only if a snapshot is being sent.
 	liveDir  string          // The directory whose snapshot it is.
@@ -95,14 +97,16 @@ func (s *Send) examine() (err error) {
 	if s.DryRun && s.wasMissing {
 		return nil
 	}
-	if s.SourceMarks, err = marksOf(s.source, closePatience); err != nil {
+	if s.fromRealmfs, err = isMounted(s.source); err != nil {
 		return err
 	}
-	if s.DestinationMarks, err = marksOf(s.destination, 0); s.DestinationMarks == nil {
+	s.ReadRecords, s.HasSnapshots = s.readRecords, hasOwnSnapshots
+	if s.intoRealmfs, err = isMounted(s.destination); !s.intoRealmfs {
 		return err
 	}
+	s.DestinationMarks, s.First = mountMarks{}, frames.TakesDir
 	s.Ordered, s.Checksummed = true, true // The first is P2.
-	if s.SourceMarks == nil {
+	if !s.fromRealmfs {
 		return nil
 	}
 	s.NoReadAhead = syscall.O_DIRECT | syscall.O_RSYNC

@@ -909,6 +909,7 @@ type DeleteSnapshotRequest struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Surrendered   uint64                 `protobuf:"fixed64,180,opt,name=surrendered,proto3" json:"surrendered,omitempty"` // A token under which the caller no longer relies on any promise.
 	Sequence      uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"`        // If set, another snapshot that has the name counts as none.
+	Whereabouts   *Whereabouts           `protobuf:"bytes,1540,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`  // From level 5 on: if set, where the directory must still lie.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +977,13 @@ func (x *DeleteSnapshotRequest) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *DeleteSnapshotRequest) GetWhereabouts() *Whereabouts {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
 }
 
 type SnapshotReply struct {
@@ -2681,13 +2689,14 @@ const file_timeline_proto_rawDesc = "" +
 	"\breplaces\x18\xf6\x04 \x01(\x04R\breplaces\x12\x15\n" +
 	"\x05draft\x18\xfa\x05 \x01(\x04R\x05draft\x12\x1e\n" +
 	"\n" +
-	"only_flush\x18\xfb\x05 \x01(\bR\tonlyFlushJ\x06\b\xf8\x05\x10\xf9\x05\"\xa6\x01\n" +
+	"only_flush\x18\xfb\x05 \x01(\bR\tonlyFlushJ\x06\b\xf8\x05\x10\xf9\x05\"\xdf\x01\n" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
 	"\vsurrendered\x18\xb4\x01 \x01(\x06R\vsurrendered\x12\x1b\n" +
-	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"\xe0\x01\n" +
+	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\x127\n" +
+	"\vwhereabouts\x18\x84\f \x01(\v2\x14.realmfs.WhereaboutsR\vwhereabouts\"\xe0\x01\n" +
 	"\rSnapshotReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
@@ -2880,15 +2889,16 @@ var file_timeline_proto_goTypes = []any{
 	(*Cluster)(nil),                // 35: realmfs.Cluster
 	(*Holder)(nil),                 // 36: realmfs.Holder
 	(*Snapshot)(nil),               // 37: realmfs.Snapshot
-	(*LogPoint)(nil),               // 38: realmfs.LogPoint
-	(*StoreNote)(nil),              // 39: realmfs.StoreNote
-	(*Recovery)(nil),               // 40: realmfs.Recovery
-	(*Backups)(nil),                // 41: realmfs.Backups
-	(*StoreStatus)(nil),            // 42: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 43: realmfs.ExpiringCredential
-	(*UnreachableStore)(nil),       // 44: realmfs.UnreachableStore
-	(*Seat)(nil),                   // 45: realmfs.Seat
-	(*Session)(nil),                // 46: realmfs.Session
+	(*Whereabouts)(nil),            // 38: realmfs.Whereabouts
+	(*LogPoint)(nil),               // 39: realmfs.LogPoint
+	(*StoreNote)(nil),              // 40: realmfs.StoreNote
+	(*Recovery)(nil),               // 41: realmfs.Recovery
+	(*Backups)(nil),                // 42: realmfs.Backups
+	(*StoreStatus)(nil),            // 43: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 44: realmfs.ExpiringCredential
+	(*UnreachableStore)(nil),       // 45: realmfs.UnreachableStore
+	(*Seat)(nil),                   // 46: realmfs.Seat
+	(*Session)(nil),                // 47: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	32, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
@@ -2900,40 +2910,41 @@ var file_timeline_proto_depIdxs = []int32{
 	10, // 6: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
 	37, // 7: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	10, // 8: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	37, // 9: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	37, // 10: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	38, // 11: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	39, // 12: realmfs.JoinRequest.note:type_name -> realmfs.StoreNote
-	34, // 13: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	35, // 14: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	40, // 15: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	38, // 16: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	41, // 17: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	42, // 18: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	38, // 19: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	34, // 20: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	35, // 21: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	40, // 22: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	38, // 23: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	41, // 24: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	38, // 25: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	34, // 26: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	43, // 27: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	31, // 28: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	44, // 29: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
-	40, // 30: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	31, // 31: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	41, // 32: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	32, // 33: realmfs.MetaReport.program:type_name -> realmfs.Program
-	35, // 34: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	45, // 35: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 36: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	46, // 37: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	38, // 9: realmfs.DeleteSnapshotRequest.whereabouts:type_name -> realmfs.Whereabouts
+	37, // 10: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	37, // 11: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	39, // 12: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	40, // 13: realmfs.JoinRequest.note:type_name -> realmfs.StoreNote
+	34, // 14: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	35, // 15: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	41, // 16: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	39, // 17: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	42, // 18: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	43, // 19: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	39, // 20: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	34, // 21: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	35, // 22: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	41, // 23: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	39, // 24: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	42, // 25: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	39, // 26: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	34, // 27: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	44, // 28: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	31, // 29: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	45, // 30: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	41, // 31: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 32: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	42, // 33: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 34: realmfs.MetaReport.program:type_name -> realmfs.Program
+	35, // 35: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	46, // 36: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 37: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	47, // 38: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

@@ -97,7 +97,7 @@ func TestAMountRemovesAtOnceOnlyWhatIsAsListedAndTheCallers(t *testing.T) {
 			go func() { // The thread ends with it.
 				defer close(done)
 				if runtime.LockOSThread(); errors.Join(unix.Setfsgid(1001), unix.Setfsuid(1001)) == nil {
-					_, _ = control.RemoveFiles(fmt.Sprint("/proc/self/fd/", dir.Fd()), "", page) // What stays tells all.
+					_, _ = control.RemoveFiles(fmt.Sprint("/proc/self/fd/", dir.Fd()), "", page, control.Within{}) // What stays tells all.
 				}
 			}()
 			<-done

@@ -1,0 +1,94 @@
+package copier
+
+import (
+	"errors"
+	"os"
+	"path"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// Half a tree can look whole: it may lack the pass that has a gap, or the record that tells two takes apart. So a directory
+// has a realm.CopyMarker from before the first change of a name in or below it, until all there has been copied with its records.
+// The marker stays after an interrupt, and where a name has failed. The next run takes it over.
+
+// isMarker tells the marker from a user's file of that name, which has something to lose.
+func isMarker(name string, file *node) bool {
+	return name == realm.CopyMarker && file.kind() == unix.S_IFREG && file.stat.Size == 0
+}
+
+func hasMarker(dir *node) bool {
+	file, err := dir.child(realm.CopyMarker)
+	defer file.close()
+	return err == nil && isMarker(realm.CopyMarker, file)
+}
+
+// placeMarker does nothing on a file system that gives no verdicts.
+func (c *Copier) placeMarker(dir *node) error {
+	if c.DestinationMarks == nil {
+		return nil
+	}
+	if err := retry(func() error { return unix.Mknodat(dir.fd(), realm.CopyMarker, unix.S_IFREG|0o444, 0) }); !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	return nil
+}
+
+// prepare comes before a name of a directory is made, replaced or removed.
+func (w *walk) prepare(dir *directory) error {
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	if dir.prepared {
+		return nil
+	}
+	w.beginUndo(dir.path)
+	if w.DestinationMarks != nil {
+		w.prepareAbove(dir)
+	}
+	if err := w.unlockDir(dir); err != nil {
+		return err
+	}
+	err := w.placeMarker(dir.destination)
+	dir.prepared = err == nil
+	return err
+}
+
+// prepareAbove passes over the directories that this user may not change, or whose time she could not put back.
+func (w *walk) prepareAbove(dir *directory) {
+	for above := dir.parent; above != nil; above = above.parent {
+		if (above.mayRetime || above.isRetimed) && w.prepare(above) == nil {
+			return
+		}
+	}
+}
+
+// mayRetime reports whether this user can set a directory's time.
+func (n *node) mayRetime() bool { return int(n.stat.Uid) == os.Geteuid() || mayChown() }
+
+// markWay is prepare for a directory that no walk is in. One must follow.
+func (r *rearrangement) markWay(p string) {
+	for ; r.DestinationMarks != nil && !isInTemporary(p); p = path.Dir(p) {
+		dir, err := r.destination.find(p)
+		if err != nil || r.marked[dir.identity()] {
+			dir.close()
+			return
+		}
+		r.marked[dir.identity()] = true
+		_ = r.placeMarker(dir) // A removal may be what makes room for it.
+		dir.close()
+	}
+}
+
+// removeMarker follows all other work in a directory and below it. It stays if the source has one too, or had when it was listed.
+func (w *walk) removeMarker(dir *directory) error {
+	_, wasCopied := dir.outcomes[realm.CopyMarker]
+	if !dir.prepared && !dir.foundMarker || w.tell != nil || wasCopied || !hasMarker(dir.destination) || hasMarker(dir.source) {
+		return nil
+	}
+	if err := w.unlockDir(dir); err != nil {
+		return err
+	}
+	return retry(func() error { return unix.Unlinkat(dir.destination.fd(), realm.CopyMarker, 0) })
+}
