@@ -5,6 +5,7 @@ A few of these turned out to be no bugs.
 <!-- go run ./tools/buglists writes this list. -->
 - [A page of names mixed two states](bug-a-page-of-names-mixed-two-states.md)
 - [Accepting a forced recovery left the cluster without any backup](bug-accepted-recovery-expires-the-last-backup.md)
+- [Any local user could keep the nodes of a stopped cluster from starting](bug-access-any-user-keeps-a-node-from-starting.md)
 - [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md)
 - [With `realmfs pin --live`, a user changes and deletes files of a read-only volume](bug-access-pin-writes-to-a-read-only-volume.md)
 - [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md)
@@ -93,6 +94,7 @@ A few of these turned out to be no bugs.
 - [On a container's mount, a task that root pins for a group's member is refused its show](bug-desk-pin-refuses-a-group-member-in-a-container.md)
 - [The end of a pool's idle workers leaves a whole file unfinished](bug-desk-python-pool-leaves-a-whole-cache-unfinished.md)
 - [After a chmod, reads waited for a paused writer on another mount](bug-desk-read-waits-for-a-paused-writer-after-a-chmod.md)
+- [What a workstation makes in a new show is writable by everybody](bug-desk-samba-makes-shows-writable-by-all.md)
 - [`df` showed a size of 0 on a new cluster, and after a change of leader](bug-df-shows-no-space.md)
 - [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md)
 - [A user's diffs fill the memory of a shared mount](bug-diffs-fill-a-mounts-memory.md)
@@ -110,11 +112,14 @@ A few of these turned out to be no bugs.
 - [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md)
 - [Two mixed takes are safe if the range has grown between them](bug-field-longer-range-hides-a-mixed-take.md)
 - [A shot that has lost a pass is safe if its first frame has another name](bug-field-one-kept-frame-hides-an-emptied-pass.md)
+- [The wrapper for OpenCue failed every frame of a backward range](bug-field-opencue-backward-range-is-refused.md)
+- [An output with `$HIP` or backslashes was declared as it stood](bug-field-output-with-a-variable-is-taken-literally.md)
 - [An unfinished pass is safe if a word such as `slate` is in its name](bug-field-pass-named-slate-is-not-checked.md)
 - [`realmfs pin` refused a script that does not begin with `#!`](bug-field-pin-refuses-a-script-without-interpreter-line.md)
 - [`access` said that a pinned directory could be written](bug-field-pinned-directory-claims-to-be-writable.md)
 - [`snapshot purge` removed a shot although a snapshot was held before the answer](bug-field-purge-removes-a-shot-held-meanwhile.md)
 - [Two mixed takes are safe if the pass was renamed in between](bug-field-renamed-pass-hides-a-mixed-take.md)
+- [A second `--range` replaced the first in silence](bug-field-repeated-range-drops-the-first.md)
 - [A rollback to a mixed snapshot makes its frames safe](bug-field-rollback-makes-a-mixed-snapshot-safe.md)
 - [An unfinished pass called `texture` is safe if the check starts at `render`](bug-field-texture-pass-unchecked-from-render.md)
 - [After the rollback of any file, a pass that is then removed is not missed](bug-field-unrelated-rollback-hides-an-emptied-pass.md)
@@ -627,6 +632,7 @@ A few of these turned out to be no bugs.
 - [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md)
 - [A stripe was lost if more pieces than it has parity had one bad block each](bug-stripe-lost-to-scattered-bad-blocks.md)
 - [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md)
+- [The tour in docs/supervisors.md failed at 23:00](bug-studio-supervisors-tour-fails-at-2300.md)
 - [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md)
 - [Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes](bug-suites-garbage-blocks-accepted-writes.md)
 - [Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for](bug-suites-garbage-gives-enospc.md)
