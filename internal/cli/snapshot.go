@@ -57,7 +57,7 @@ Wherever a command takes PATH NAME, it also takes PATH/.snap/NAME.`,
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(acceptSnapshotPath(newSnapshotCreate(asJSON), newSnapshotDelete(asJSON), newSnapshotFrames(asJSON),
 		newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON))...)
-	cmd.AddCommand(newSnapshotList(asJSON), newSnapshotListAll(asJSON), newSnapshotPurge(asJSON),
+	cmd.AddCommand(newSnapshotList(asJSON), newSnapshotListAll(asJSON), newSnapshotPurge(asJSON), newSnapshotUnfinished(),
 		newSnapshotRange(asJSON), newSnapshotIgnore(asJSON), newSchedule(asJSON), newSnapshotAbort(asJSON))
 	attend(cmd)
 	return cmd

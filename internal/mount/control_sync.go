@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/level"
 )
 
 func (r controlled) SetAbandoned(name string, ino uint64, abandoned bool) error {
@@ -39,3 +40,5 @@ func (r controlled) asOwnerOf(name string, ino uint64, change func(context.Conte
 }
 
 func (r controlled) Cluster() uint64 { return r.client.Cluster() }
+
+func (r controlled) MountFloor() level.Level { return r.client.MountFloor() }

@@ -193,7 +193,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opNameDraft:
 		out.Snapshot.Snapshot, err = dir.NameDraft(name)
 	case opReceive:
-		out.Snapshot.Snapshot, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
+		err = serveReceive(in, &out, dir)
 	case opStopReceiving:
 		dir.StopReceiving()
 	case opFind:

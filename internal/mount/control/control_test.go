@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -44,7 +45,8 @@ func (visitor) ExclusiveTogether([]uint64) (uint64, error) { return 0, nil }
 func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, error) {
 	return largest(1), nil
 }
-func (visitor) StopReceiving() {}
+func (visitor) StopReceiving()          {}
+func (visitor) MountFloor() level.Level { return level.Five }
 
 func (visitor) RemoveFiles(_ string, files []Listed, _ int, _ *client.Subtree) ([]error, error) {
 	return make([]error, len(files)), nil
@@ -115,6 +117,16 @@ func TestWhatALaterCommandAsksIsRefusedAndNotIgnored(t *testing.T) {
 		`{"Operation":"create","DryRun":true}`: syscall.EPROTONOSUPPORT, `{"Operation":"later"}`: syscall.EPROTONOSUPPORT,
 	} {
 		if err := new(Desk).Serve([]byte(request+"\x00\x00"), make([]byte, bufferSize), visitor(1)); !errors.Is(err, want) {
+			t.Errorf("%s gets %v", request, err)
+		}
+	}
+}
+
+func TestAProgramBelowTheMountFloorCopiesNoSnapshot(t *testing.T) {
+	for request, want := range map[string]error{
+		`{"Operation":"receive"}`: syscall.EPROTONOSUPPORT, `{"Operation":"receive","To":5}`: nil, `{"Operation":"receive","To":6}`: nil,
+	} {
+		if err := new(Desk).Serve([]byte(request), make([]byte, bufferSize), visitor(1)); !errors.Is(err, want) {
 			t.Errorf("%s gets %v", request, err)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path"
+	"sync"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -145,4 +147,20 @@ func TestAFileThatAUserHasPlantedGetsNoRights(t *testing.T) {
 		chmod 4755 from/user; chmod 2755 from/group`)
 	p.run(Options{}, (*Copier).Copy)
 	p.shell(`[[ $(cat to/user to/group) == $'good\ngood' && -u to/user && -g to/group ]]`)
+}
+
+func TestTheFirstDirectoryIsFinishedBeforeItsNeighboursAreBegun(t *testing.T) {
+	p := newTrees(t, `mkdir -p from/{a,m/inner/deeper,z}`)
+	var mu sync.Mutex
+	var order []string
+	p.run(Options{First: "m", ReadRecords: func(source, _ string, _ bool) (Records, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		dir, err := os.Readlink(source)
+		order = append(order, path.Base(dir))
+		return nil, err
+	}}, (*Copier).Copy)
+	if len(order) != 6 || order[3] != "deeper" {
+		t.Errorf("the order was %q", order)
+	}
 }

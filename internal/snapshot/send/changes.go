@@ -54,9 +54,11 @@ func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ erro
 		return "", errNoShortcut
 	}
 	s.Nearby = s.findRestored(ctx, known.source, known.earlier)
-	if len(known.drift) == 0 {
+	base := known.earlier[len(known.earlier)-1].Destination
+	mayLackRecords := IsCopy(base) && !isKnownWhole(base) && s.tagsCopies()
+	if len(known.drift) == 0 && !mayLackRecords {
 		if err := s.Apply(ctx, planOf(known.source)); !errors.Is(err, copier.ErrNotApplied) {
-			return known.earlier[len(known.earlier)-1].Destination.Name, err
+			return base.Name, err
 		}
 	} else if s.Keeper == "" { // That goes by the old paths.
 		s.renameDirs(ctx, known.source, known.drift)

@@ -43,6 +43,20 @@ func (l Listing) Own() (own []client.Snapshot) {
 // IsCopy reports whether a send took the snapshot. Those have odd origins, and an ordinary one has 0.
 func IsCopy(snapshot client.Snapshot) bool { return snapshot.Origin&1 != 0 }
 
+// The top bits of a copy's origin say whether it is known to have all its original's records. Earlier releases left some out, and filled those bits
+// by chance. They would not recognise such an origin, so it is given only once the mount floor keeps them out.
+const (
+	identityBits = 1<<48 - 1
+	wholeTag     = 0xc095 << 48
+)
+
+func isKnownWhole(copied client.Snapshot) bool { return copied.Origin&^identityBits == wholeTag }
+
+// identityOf is equal for a snapshot and all its copies.
+func (l Listing) identityOf(snapshot client.Snapshot) uint64 {
+	return l.originOf(snapshot) & identityBits
+}
+
 // originOf tells one directory in one snapshot from all others. Sequences and inodes are
 // unique only within a cluster, so it also takes in the time, which has nanoseconds.
 // A copy stands for its original, so changes can be sent in either direction.
@@ -78,10 +92,10 @@ func (h History) Common() []Pair {
 func (h History) Received() (pairs []Pair) {
 	byOrigin := map[uint64]client.Snapshot{}
 	for _, snapshot := range h.Source.Snapshots {
-		byOrigin[h.Source.originOf(snapshot)] = snapshot
+		byOrigin[h.Source.identityOf(snapshot)] = snapshot
 	}
 	for _, received := range h.Destination.Own() {
-		if sent, found := byOrigin[h.Destination.originOf(received)]; found && !received.Remains {
+		if sent, found := byOrigin[h.Destination.identityOf(received)]; found && !received.Remains {
 			pairs = append(pairs, Pair{sent, received})
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -165,12 +166,15 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	return result, err
 }
 
+// tagsCopies needs a reservation. See wholeTag.
+func (s *Send) tagsCopies() bool { return s.receiver.MountFloor >= level.Five }
+
 func (s *Send) copyName() string { return cmp.Or(s.Name, s.snapshot.OwnName()) }
 
 // hasCopy reports whether the destination has the snapshot already. It fails if another has the name.
 func (s *Send) hasCopy(h History) (bool, error) {
 	same := slices.IndexFunc(h.Destination.Snapshots, func(taken client.Snapshot) bool { return taken.Name == s.copyName() })
-	if same >= 0 && h.Destination.originOf(h.Destination.Snapshots[same]) != h.Source.originOf(s.snapshot) {
+	if same >= 0 && h.Destination.identityOf(h.Destination.Snapshots[same]) != h.Source.identityOf(s.snapshot) {
 		return false, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, s.copyName())
 	}
 	return same >= 0, nil
@@ -196,6 +200,9 @@ func (s *Send) conclude(result *Result, h History, name string, origin uint64, e
 	if counts := s.Counts(); counts.Failed+counts.NotKept+counts.Extra > 0 {
 		result.NotTaken = name
 		return nil
+	}
+	if s.tagsCopies() {
+		origin = origin&identityBits | wholeTag
 	}
 	if !exists {
 		if _, err := s.replace(s.marker, name, client.SnapshotOptions{Origin: origin}); err != nil {

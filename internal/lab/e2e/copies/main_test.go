@@ -4,9 +4,11 @@ package copies
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
@@ -22,6 +24,16 @@ func check(t *testing.T, errs ...error) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func eventually(t *testing.T, holds func() bool, format string, args ...any) {
+	t.Helper()
+	labtest.Eventually(t, time.Minute, func() error {
+		if !holds() {
+			return fmt.Errorf(format, args...)
+		}
+		return nil
+	})
 }
 
 // report is what sync --json prints.

@@ -60,3 +60,42 @@ func TestBackingUpWithResticByTheRunbook(t *testing.T) {
 	}
 	shell(t, r.disk, prelude+`restic forget --keep-last 1; [[ $(restic snapshots --json | jq -r '.[].tags[0]' | xargs) == wednesday\ _friday_* ]]`)
 }
+
+// startRestic returns a directory in a mount, and what a script needs to back it up into a local repository.
+func startRestic(t *testing.T) (r runbook, prelude string) {
+	labtest.NeedTool(t, "restic")
+	r = newRunbook(t, startSite(t).MountPath(0), labtest.Dir(t))
+	prelude = r.paths.Replace(`export RESTIC_PASSWORD=secret RESTIC_CACHE_DIR=$PWD/cache RESTIC_REPOSITORY=$PWD/repository
+		backUp() { /usr/share/realmfs/restic-snapshot /farm/shows $1; }` + "\n")
+	shell(t, r.disk, prelude+"restic init")
+	return r, prelude
+}
+
+func TestHalfAFrameIsBackedUpApart(t *testing.T) {
+	t.Parallel()
+	r, prelude := startRestic(t)
+	shell(t, r.first, `mkdir shot; echo whole | tee shot/{a.1.exr,'[a].1.exr.log'} >/dev/null`)
+	awaitAllFinished(t, r.first+"/shot")
+	for _, name := range []string{"[a].1.exr", `-$a *\.2.exr`, "render.log"} {
+		beginFrame(t, r.first+"/shot/"+name)
+	}
+	r.snapshot(t, "monday")
+	shell(t, r.disk, prelude+`backUp monday; restic restore latest --target whole; restic restore latest --tag monday-unfinished --target rest
+		[[ $(LC_ALL=C ls whole/shot | xargs) == '[a].1.exr.log a.1.exr render.log' ]]
+		tar -C whole -xf "$(find rest -name unfinished.tar)"`)
+	shell(t, r.disk, r.paths.Replace(`diff -r whole /farm/shows/.snap/monday`))
+}
+
+// The earlier snapshot goes as soon as the script has its list of changes.
+func TestABackupReadsEverythingIfTheEarlierSnapshotGoesMeanwhile(t *testing.T) {
+	t.Parallel()
+	r, prelude := startRestic(t)
+	shell(t, r.first, `echo old >skin.tx; touch -d 2020-01-01 skin.tx; mkdir .snap/monday; echo new >skin.tx; touch -d 2020-01-01 skin.tx; mkdir .snap/tuesday`)
+	shell(t, r.disk, prelude+r.paths.Replace(`backUp monday
+		realmfs() {
+			local said
+			[[ $2 == diff ]] || { /usr/bin/realmfs "$@"; return; }
+			said=$(/usr/bin/realmfs "$@") && rmdir /farm/shows/.snap/monday && echo "$said"
+		}
+		backUp tuesday; restic restore latest --target restored; [[ ! -e /farm/shows/.snap/monday && $(cat restored/skin.tx) == new ]]`))
+}

@@ -22,15 +22,19 @@ func TestSyncLosesNothingInRealmfs(t *testing.T) {
 	}
 	cluster := labtest.Start(t, local.Options{Mounts: 2})
 	for name, test := range map[string]func(*testing.T, sites){
-		"each kind of loss can be undone":           testUndo,
-		"a copy that only adds takes no snapshot":   testOnlyAdding,
-		"what is saved after the snapshot stays":    testSavedAfterTheSnapshot,
-		"nothing goes if no snapshot can be taken":  testNoSnapshot,
-		"a mount within a local directory is kept":  testInnerMount,
-		"an empty destination's range is kept":      testPreparedDestination,
-		"an empty source is refused":                testEmptySource,
-		"a dry run tells what the real one does":    testDryRun,
-		"a dry run of a send shows what it removes": testDryRunOfASnapshot,
+		"each kind of loss can be undone":                 testUndo,
+		"a copy that only adds takes no snapshot":         testOnlyAdding,
+		"what is saved after the snapshot stays":          testSavedAfterTheSnapshot,
+		"nothing goes if no snapshot can be taken":        testNoSnapshot,
+		"a mount within a local directory is kept":        testInnerMount,
+		"an empty destination's range is kept":            testPreparedDestination,
+		"an empty source is refused":                      testEmptySource,
+		"the snapshot has nothing of the copy":            testSnapshotBeforeAnyChange,
+		"a user's read-only directories are kept":         testReadOnlyDirectories,
+		"what is changed unseen after the snapshot stays": testUnseenChange,
+		"a dry run knows ranges, links and snapshots":     testDryRunOfTheRest,
+		"a dry run tells what the real one does":          testDryRun,
+		"a dry run of a send shows what it removes":       testDryRunOfASnapshot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -56,9 +60,64 @@ func testUndo(t *testing.T, s sites) {
 		if !strings.Contains(r.stderr, "The snapshot before-sync-") {
 			t.Fatalf("%s: sync said %q", change, r.stderr)
 		}
-		const describe = `find . ! -name '.realmfs-sync-*' -printf '%p %y %m %U %l\n' | sort; cat shot/frame; getfattr -dR shot`
+		const describe = `find . -printf '%p %y %m %U %l\n' | sort; cat shot/frame; getfattr -dR shot`
 		labtest.Shell(t, destination, fmt.Sprintf(`diff <(cd .snap/before-sync-*; %s) <(cd '%s'; %[1]s)`, describe, before))
 	}
+}
+
+func testSnapshotBeforeAnyChange(t *testing.T, s sites) {
+	labtest.Shell(t, s.disk, `mkdir shot; echo old >shot/frame`)
+	syncEqual(t, s.disk, s.second)
+	labtest.Shell(t, s.second, `mkdir .snap/before`)
+	labtest.Shell(t, s.disk, `echo new | tee added shot/frame >/dev/null; touch -d tomorrow shot/frame`)
+	syncEqual(t, s.disk, s.second, "--workers=1")
+	kept, _ := snapshotNames(t, s.second)
+	labtest.WantEqualTrees(t, s.second+"/.snap/before", s.second+"/.snap/"+kept[1])
+}
+
+func testReadOnlyDirectories(t *testing.T, s sites) {
+	labtest.Shell(t, s.disk, `mkdir -p v1/inner v2; echo work in progress | tee v1/inner/model v2/model >/dev/null; chown -R 65534:65534 .`)
+	labtest.Shell(t, s.second, `mkdir -p v1/inner v2; echo published | tee v1/inner/model v2/model >/dev/null
+		chown -R 65534:65534 .; chmod -R a-w v?; mkdir .snap/before`)
+	cmd := command(t, s.disk, s.second)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+	if r := outcome(cmd); r.err != nil {
+		t.Fatalf("%v\n%s", r.err, r.stderr)
+	}
+	kept, _ := snapshotNames(t, s.second)
+	labtest.WantEqualTrees(t, s.disk, s.second)
+	labtest.WantEqualTrees(t, s.second+"/.snap/before", s.second+"/.snap/"+kept[1])
+}
+
+// Each change keeps the size and the time, and comes after the copy has added a name.
+func testUnseenChange(t *testing.T, s sites) {
+	labtest.Shell(t, s.disk, `mkdir shot; echo longer | tee added shot/{bytes,mode,note} >/dev/null`)
+	labtest.Shell(t, s.second, `mkdir shot; echo old | tee shot/{bytes,mode,note} >/dev/null; touch -d 2020-01-01 shot/*`)
+	run, err := send.Open(s.disk, s.second, copier.Options{Workers: 1, ReadBack: copier.Auto, Report: func(copier.Problem) {}})
+	check(t, err)
+	defer run.Close()
+	read, dirs := run.ReadRecords, 0
+	run.ReadRecords = func(source, destination string, made bool) (copier.Records, error) {
+		if dirs++; dirs == 2 {
+			labtest.Shell(t, s.second+"/shot", `echo new >bytes; touch -d 2020-01-01 bytes; chmod 600 mode; setfattr -n user.note -v hers note`)
+		}
+		return read(source, destination, made)
+	}
+	_, err = run.Run(t.Context())
+	check(t, err)
+	labtest.Shell(t, s.second, `[[ $(cat shot/* | xargs) == "new old old" ]]`)
+}
+
+func testDryRunOfTheRest(t *testing.T, s sites) {
+	shell(t, s.first, `realmfs snapshot range . 1-5; mkdir shot; echo x >shot/a; mkdir shot/b; ln shot/a shot/b/link`)
+	labtest.Shell(t, s.second, fmt.Sprintf(`mkdir b; cp -p %q a; cp -p a b/link`, s.first+"/shot/a"))
+	awaitAllFinished(t, s.first+"/shot")
+	wantPreview(t, "[{change .} {replace b/link}]", "--workers=1", s.first+"/shot", s.second)
+	check(t, command(t, s.first+"/shot", s.second).Run())
+	wantPreview(t, "[]", s.first+"/shot", s.second)
+	labtest.Shell(t, s.second, `mkdir -p extra/inner/.snap/hers`)
+	refused(t, "has snapshots of its own", "--delete", "--dry-run", s.first+"/shot", s.second)
+	refused(t, "has snapshots of its own", "--delete", s.first+"/shot", s.second)
 }
 
 func testOnlyAdding(t *testing.T, s sites) {
