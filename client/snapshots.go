@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 	"syscall"
@@ -40,6 +41,24 @@ type Snapshot struct {
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
 }
+
+// OriginOf returns the Origin that a copy of one directory in the snapshot gets. It is odd. Sequences and inodes
+// are unique only within a cluster, so it also takes in the time, which has nanoseconds.
+// A copy stands for its original, so changes can be sent in either direction.
+func (s Snapshot) OriginOf(dir uint64) uint64 {
+	if s.Origin&1 != 0 && s.Dir == dir { // An ancestor's is a copy of something else.
+		return s.Origin
+	}
+	hash := fnv.New64a()
+	fmt.Fprint(hash, dir, s.Sequence, s.Created.UnixNano())
+	return hash.Sum64() | 1
+}
+
+// IdentityBits are those of an origin that tell snapshots apart. The others say how a copy was made.
+const IdentityBits = 1<<48 - 1
+
+// IdentityOf is the part of OriginOf that a snapshot shares with all its copies.
+func (s Snapshot) IdentityOf(dir uint64) uint64 { return s.OriginOf(dir) & IdentityBits }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	if snapshot.GetSequence() != 0 && snapshot.GetDir() == 0 {

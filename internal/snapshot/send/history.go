@@ -2,7 +2,6 @@ package send
 
 import (
 	"fmt"
-	"hash/fnv"
 	"os"
 	"slices"
 	"syscall"
@@ -43,31 +42,14 @@ func (l Listing) Own() (own []client.Snapshot) {
 // IsCopy reports whether a send took the snapshot. Those have odd origins, and an ordinary one has 0.
 func IsCopy(snapshot client.Snapshot) bool { return snapshot.Origin&1 != 0 }
 
-// The top bits of a copy's origin say whether it is known to have all its original's records. Earlier releases left some out, and filled those bits
-// by chance. They would not recognise such an origin, so it is given only once the mount floor keeps them out.
-const (
-	identityBits = 1<<48 - 1
-	wholeTag     = 0xc095 << 48
-)
+// wholeTag is in the origin of a copy that is known to have all its original's records. Earlier releases left some out, and filled
+// those bits by chance. They would not recognise such an origin, so it is given only once the mount floor keeps them out.
+const wholeTag = 0xc095 << 48
 
-func isKnownWhole(copied client.Snapshot) bool { return copied.Origin&^identityBits == wholeTag }
+func isKnownWhole(copied client.Snapshot) bool { return copied.Origin&^client.IdentityBits == wholeTag }
 
 // identityOf is equal for a snapshot and all its copies.
-func (l Listing) identityOf(snapshot client.Snapshot) uint64 {
-	return l.originOf(snapshot) & identityBits
-}
-
-// originOf tells one directory in one snapshot from all others. Sequences and inodes are
-// unique only within a cluster, so it also takes in the time, which has nanoseconds.
-// A copy stands for its original, so changes can be sent in either direction.
-func (l Listing) originOf(snapshot client.Snapshot) uint64 {
-	if IsCopy(snapshot) && snapshot.Dir == l.dir { // An ancestor's is a copy of something else.
-		return snapshot.Origin
-	}
-	hash := fnv.New64a()
-	fmt.Fprint(hash, l.dir, snapshot.Sequence, snapshot.Created.UnixNano())
-	return hash.Sum64() | 1
-}
+func (l Listing) identityOf(snapshot client.Snapshot) uint64 { return snapshot.IdentityOf(l.dir) }
 
 // History is the snapshots of both sides.
 type History struct{ Source, Destination Listing }

@@ -142,7 +142,7 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	name, origin := s.copyName(), history.Source.originOf(s.snapshot)
+	name, origin := s.copyName(), s.snapshot.OriginOf(history.Source.dir)
 	exists, err := s.hasCopy(history)
 	if err != nil {
 		return result, err
@@ -202,7 +202,7 @@ func (s *Send) conclude(result *Result, h History, name string, origin uint64, e
 		return nil
 	}
 	if s.tagsCopies() {
-		origin = origin&identityBits | wholeTag
+		origin = origin&client.IdentityBits | wholeTag
 	}
 	if !exists {
 		if _, err := s.replace(s.marker, name, client.SnapshotOptions{Origin: origin}); err != nil {
