@@ -1783,3 +1783,8 @@ That went with the code that made them up, since no such mount is admitted.
 | `TestAJobLeavesNoProcessMountOrFile` | A failed job's files are now kept, so the test discards them first, as the runner does after an interrupt. |
 | `TestBugsGoWhereTheirStatesSay` | It expects the README's new form, with limits and hangs. |
 | `TestMarksAndJournalNameTheSameBugs` | A limit that is a known issue needs a marked test too, or a line among the untested. |
+
+## Leftovers of a copy
+
+`TestOnlyLeftoversOfACopyAreRemovedUnasked` demanded that `.realmfs-sync-1` be removed unasked, which was [the bug](fixed/bug-sync-removes-names-like-its-own.md). It now plants a name that the copier
+itself makes, demands that this goes, and that three names like it stay. "Each kind of loss can be undone" no longer overlooks temporary names in the snapshot.

@@ -20,6 +20,6 @@ It then does so only to what that snapshot has with the same size and time. So a
 | Guess that a source's name in the destination means rsync's spelling | It misses the first import, and refuses `shots/shots`. |
 | Put the dry run into the copier's own walk | It has nine places that write, and one that was missed would change the destination. The preview shares the comparisons, and has no call that writes. |
 
-**What is left** The comparison and the removal are two calls. A save between them is lost, and so are later writes through an open descriptor, as with `rm` on ext4.
+**What was left** The comparison and the removal were two calls. That is [fixed too](bug-sync-removes-a-save-after-its-comparison.md).
 
 **Test** `TestSyncLosesNothingInRealmfs`.

@@ -1,0 +1,15 @@
+# A sync removed any name that began with `.realmfs-sync-`
+
+**State** Fixed.
+
+**Found by** A review of the journal (a model). It was known, and not listed.
+
+**Seen** A user's `.realmfs-sync-notes` at the destination went, with no `--delete` and no snapshot.
+
+**Cause** The prefix alone told a leftover of a crash.
+
+**Fix** A temporary name ends in a checksum of its random part. Any other name is a user's. The exact form of the old names would not have done, since a person can type that too.
+
+**Cost** What a killed run of an earlier release has left now stays until `--delete`.
+
+**Test** `TestOnlyLeftoversOfACopyAreRemovedUnasked`.
