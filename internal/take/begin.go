@@ -256,7 +256,7 @@ func (b *beginning) findSnapshot(input *Input, dir string, r Request) error {
 	if errors.Is(err, syscall.ENOENT) {
 		return fmt.Errorf("it is in no snapshot called %q", input.Snapshot)
 	}
-	input.Sequence, input.Origin = snapshot.Sequence, snapshot.OriginOf(snapshot.Dir)
+	input.Sequence, input.Origin = snapshot.Sequence, snapshot.IdentityOf(snapshot.Dir)
 	return err
 }
 
