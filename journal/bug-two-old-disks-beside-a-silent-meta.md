@@ -8,6 +8,15 @@
 
 **Cause** Rule 1 (c) of [a start's poll](one-voter-for-a-seat.md) takes four answers of five for enough.
 
-**A way to fix it** Wait for all five, or for an operator's word. That was built once, and dropped for availability.
+**Seen** In the simulation. A, B and C confirm a change while D and E are cut off. All five lose power. A and B start on copies from before the change, and C stays silent. The four confirm another change in its place.
+When C returned, in three runs, it took their log and said nothing, as it would of entries that were never committed. Only [a store, a mount or another crew](limits/bug-raft-old-disks-make-stores-delete.md) that heard of the change begins a recovery.
 
-**Test** None yet.
+**Tried** Waiting for all five, by deleting case (c) ([the diff](trials/wait-for-all-five.diff)). The test below then passes. Of the other `TestR15` tests, `TestR15FourOfFiveRecoverFromAPowerCut` fails: one meta that does not boot after a power cut stops a crew of five until an operator comes.
+
+**No rule can pass both.** Take a second run, in which the power fails at the moment when the copies were made, and C never boots again. No disk is old, and only one meta has failed, so O3 demands that the four serve.
+Their disks, and all that they can hear, are the same as in the first run, where they must not. So the crew either serves in both runs or waits in both. A warning would come in both too, after every power cut in which one meta is slower than the rest.
+A longer wait for the fifth would only help if that is merely slow. Comparing the disks' clocks fails for copies that are seconds old, and for members that were cut off or idle.
+
+To end it takes a fact from outside the four disks, such as an operator's word that none has been put back, and so a weaker O3. The run has three faulty members of five, where the promise is for two.
+
+**Test** `TestR15TwoOldDisksBesideASilentMemberLoseNothingAfterAPowerCut` in `internal/meta/replica`, marked as expected to fail.

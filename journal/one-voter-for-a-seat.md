@@ -45,7 +45,7 @@ So (a) is safe however many other disks are old or empty. With (b), every seat o
 **What it does not cover.**
 
 - A majority of bad seats. Their state equals one in which the decision was never made.
-- Two old disks in (c), beside a silent member. Four answers after a power cut look the same with two old disks as with none. The stores [may notice](limits/bug-raft-old-disks-make-stores-delete.md).
+- Two old disks in (c), beside a silent member. Four answers after a power cut [look the same](bug-two-old-disks-beside-a-silent-meta.md) with two old disks as with none. The stores [may notice](limits/bug-raft-old-disks-make-stores-delete.md).
 - A virtual machine that is put back with its memory. It is the same run, so its rank is right. If it promised to B while C was cut off, and returns to C while B is cut off, then A and C see exactly what they would had it never promised.
 - The polls of a forced recovery and of a restore, which an operator asks for in order to go on without proof.
 - Until the cluster is at level 3, ranks are kept only in memory, and a process of the release before has none, and is heard as it was. Its answers count as proven in (a), and do not deny (c).
