@@ -23,7 +23,7 @@ const locateAtOnce = 1 << 16
 const secondLookPatience = time.Second
 
 // ErrNoLongerLost is why GiveUp refuses a report that is out of date.
-var ErrNoLongerLost = errors.New("nothing was given up, since some of those versions have been found or deleted meanwhile: run the command again")
+var ErrNoLongerLost = errors.New("nothing was given up, since some of those versions have been found meanwhile: run the command again")
 
 // LostFile is a name under which bytes cannot be read. A file has one for each of its
 // links, and one for each snapshot that holds those bytes.
@@ -187,19 +187,28 @@ func GiveUp(ctx context.Context, network wire.Network, metas []string, report *F
 	return nil
 }
 
+// checkStillLost does not mind versions that have been deleted or given up meanwhile.
 func checkStillLost(ctx context.Context, router *wire.Router, versions []version) error {
 	f, err := findLost(ctx, router, secondLookPatience)
 	if err != nil {
 		return fmt.Errorf("nothing was given up, since the stores could not be checked again: %w", err)
 	}
-	still := map[version]bool{}
-	for _, v := range f.report.lost {
-		still[v] = true
+	changed := map[version][]uint32{}
+	for _, v := range versions {
+		changed[v] = nil
 	}
-	if slices.ContainsFunc(versions, func(v version) bool { return !still[v] }) {
+	for _, v := range f.report.lost {
+		delete(changed, v)
+	}
+	view, err := f.look(ctx)
+	if err != nil {
+		return err
+	}
+	verdicts, err := f.verdicts(ctx, view, changed)
+	if slices.Contains(slices.Collect(maps.Values(verdicts)), pb.JudgeReply_NAMED) {
 		return ErrNoLongerLost
 	}
-	return nil
+	return err
 }
 
 // findLost is the part of a quick Fsck that finds lost versions.

@@ -71,3 +71,15 @@ func TestStoresThatCameBackJustBeforeAGiveUpTakeItsMarksOff(t *testing.T) {
 		}
 	})
 }
+
+func TestALostFileThatIsDeletedAfterTheLookKeepsNoOtherFromBeingGivenUp(t *testing.T) {
+	inWarehouse(t, Options{Stores: 6, Shards: 1}, func(w *warehouse) {
+		report, _ := w.missGroup()
+		w.must(w.fs.Unlink(w.ctx, "/0"))
+		time.Sleep(10 * time.Second)
+		w.must(w.giveUp(report))
+		if after := w.fsck(); after.Lost > 0 || after.GivenUp != uint64(report.Lost-1) {
+			t.Errorf("of %d versions, %d are given up and %d still lost", report.Lost, after.GivenUp, after.Lost)
+		}
+	})
+}
