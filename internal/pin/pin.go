@@ -60,7 +60,7 @@ type Task struct {
 }
 
 // Run returns how the command ended, once all its processes have. The error says that it did not run, in which case the status
-// is 0, or that it must not count as done. The process must have no other children, and should exit afterwards.
+// is 0, or that it must not count as done. The process must start no other children, and should exit afterwards.
 func (t Task) Run() (syscall.WaitStatus, error) {
 	runtime.LockOSThread() // A launch belongs to one thread.
 	s := newSupervisor(t.Tell)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/pin/listener"
 )
@@ -36,6 +37,9 @@ type supervisor struct {
 	listener *listener.Process // It may be nil. It is a child too, which ends by itself after all the others.
 	failure  error
 
+	// strangers are the children that the process had before, such as a shell's "tee" for its log. That ends only after this process.
+	strangers []int
+
 	command int // 0 once it has ended.
 	status  syscall.WaitStatus
 	// ending is the latest signal that asked the task to end. Each process that is left behind gets it once.
@@ -47,6 +51,9 @@ type supervisor struct {
 // Until catchAll, those that people use to end a process still end this one, as during a wait for the cluster.
 func newSupervisor(tell func(string, ...any)) *supervisor {
 	s := &supervisor{tell: tell, signals: make(chan os.Signal, 2*len(passedOn)), exits: make(chan os.Signal, 1)}
+	if !errors.Is(unix.Waitid(unix.P_ALL, 0, nil, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil), syscall.ECHILD) {
+		s.strangers = s.children()
+	}
 	s.catching.Go(func() {
 		signal.Notify(s.signals, slices.DeleteFunc(slices.Clone(passedOn), endsTask)...)
 		signal.Notify(s.exits, syscall.SIGCHLD)
@@ -95,7 +102,7 @@ func (s *supervisor) await(command int) syscall.WaitStatus {
 	return s.status
 }
 
-// reap reports whether any child is left.
+// reap reports whether any child is left, other than strangers.
 func (s *supervisor) reap() bool {
 	for {
 		var status syscall.WaitStatus
@@ -103,7 +110,9 @@ func (s *supervisor) reap() bool {
 		case errors.Is(err, syscall.ECHILD):
 			return false
 		case pid == 0:
-			return true
+			return s.command != 0 || len(s.strangers) == 0 || len(s.children()) > 0
+		case slices.Contains(s.strangers, pid):
+			s.strangers = slices.DeleteFunc(s.strangers, func(other int) bool { return other == pid })
 		case pid == s.command:
 			s.command, s.status = 0, status
 		case s.isListener(pid) && status != 0:
@@ -160,10 +169,13 @@ func (s *supervisor) endLeftovers() {
 	}
 }
 
-func (s *supervisor) leftovers() (pids []int) {
+func (s *supervisor) leftovers() []int { return slices.DeleteFunc(s.children(), s.isListener) }
+
+// children leaves out the strangers.
+func (s *supervisor) children() (pids []int) {
 	all, _ := procfs.AllProcs()
 	for _, process := range all {
-		if stat, err := process.Stat(); err == nil && stat.PPID == os.Getpid() && !s.isListener(process.PID) {
+		if stat, err := process.Stat(); err == nil && stat.PPID == os.Getpid() && !slices.Contains(s.strangers, process.PID) {
 			pids = append(pids, process.PID)
 		}
 	}

@@ -64,6 +64,7 @@ type Committer struct {
 	beatAt    time.Time // When the last heartbeat that is over, answered or not, began.
 	beatDue   time.Time // When the heartbeat after the last answered one was due.
 	amongMany bool      // The cluster has so many sessions that they space out their heartbeats.
+	heldName  []byte    // See pb.HeartbeatReply.
 	saves     []byte    // For the next heartbeat.
 	meter     *activity.Meter
 	counters  Counters

@@ -52,7 +52,7 @@ func (c *Committer) beat() (rest time.Duration, reopen bool) {
 	started := time.Now()
 	c.mu.Lock()
 	s, reason := c.session, c.session.reason
-	request := &pb.HeartbeatRequest{Saves: c.saves, Activity: c.meter.Report(started)}
+	request := &pb.HeartbeatRequest{Saves: c.saves, Activity: c.meter.Report(started), HeldName: c.heldName}
 	c.saves = nil
 	if !s.ended {
 		request.Session, request.Pass = uint64(s.id), s.pass
@@ -80,6 +80,9 @@ func (c *Committer) beat() (rest time.Duration, reopen bool) {
 	} else if err == nil {
 		c.barred = nil // One server's clock was wrong.
 		s.sawAliveLocked(started)
+		if reply.HeldName != nil {
+			c.heldName = reply.HeldName
+		}
 		s.allow(settled, reply.AllowanceBytes)
 	}
 	if time.Since(c.beatAt) >= pausedAfter {

@@ -251,7 +251,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			reply.RollCall = l.callersLocked(id)
 		}
 	})
-	l.noteRenewal(ctx, request.Session)
+	reply.HeldName = l.noteRenewal(ctx, request)
 	return reply, err
 }
 
@@ -341,7 +341,7 @@ func (l *leader) fenceSilent() {
 			}
 			if l.silent[id] += passed; l.silent[id] > silenceLimit {
 				reasons[id] = "silent for " + wire.FenceAfter.String()
-			} else if roster.Revoked(l.machine.roster, session.Session.Holder.GetSerial()) {
+			} else if roster.Revoked(l.machine.roster, session.Session.Holder.GetSerial()) || roster.Revoked(l.machine.roster, holderOf(session).GetSerial()) {
 				reasons[id] = "its credential was revoked"
 			} else if wire.LevelOf(session.Session.Program) < roster.MountFloor(l.machine.roster) {
 				reasons[id] = "its release is below the mount floor" // It was opened just as the floor rose.
@@ -390,12 +390,12 @@ func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (a
 		defer l.mu.Unlock()
 		for id, session := range l.machine.sessions {
 			if stuck := l.stuck[id]; id > after && (stuck == nil || stuck.freed()) {
-				all = append(all, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(max(l.silent[id], 0) / time.Second)})
+				all = append(all, &pb.SessionsReply_State{Session: listed(session), SilentSeconds: uint32(max(l.silent[id], 0) / time.Second)})
 			}
 		}
 		for id, client := range l.stuck {
 			// A live session stays listed as it was opened.
-			state := &pb.SessionsReply_State{Session: cmp.Or(l.machine.sessions[id].GetSession(), client.session), Stuck: true, Resets: client.resets}
+			state := &pb.SessionsReply_State{Session: cmp.Or(listed(l.machine.sessions[id]), client.session), Stuck: true, Resets: client.resets}
 			// The lines name files, which may be anywhere.
 			if len(caller.Subtrees) == 0 || client.session.Holder.GetSerial() == caller.Serial {
 				state.HoldUps = client.holdUps

@@ -2621,6 +2621,7 @@ type TimelineSession struct {
 	OldestTicket  uint64                 `protobuf:"varint,4,opt,name=oldest_ticket,json=oldestTicket,proto3" json:"oldest_ticket,omitempty"`
 	Flushes       []*FlushProgress       `protobuf:"bytes,631,rep,name=flushes,proto3" json:"flushes,omitempty"`                      // The latest few.
 	RenewedAs     string                 `protobuf:"bytes,630,opt,name=renewed_as,json=renewedAs,proto3" json:"renewed_as,omitempty"` // From level 3 on: the latest name of a supervisor's credential that was renewed under another.
+	Renewal       *Holder                `protobuf:"bytes,1560,opt,name=renewal,proto3" json:"renewal,omitempty"`                     // From level 5 on: the credential that the client uses, once that has been another than the session's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2695,6 +2696,13 @@ func (x *TimelineSession) GetRenewedAs() string {
 		return x.RenewedAs
 	}
 	return ""
+}
+
+func (x *TimelineSession) GetRenewal() *Holder {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
 }
 
 type TimelineDir struct {
@@ -6953,7 +6961,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1f\n" +
 	"\vcounted_dir\x18o \x01(\x04R\n" +
 	"countedDir\x12+\n" +
-	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xf7\x01\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xa3\x02\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
@@ -6961,7 +6969,8 @@ const file_meta_proto_rawDesc = "" +
 	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\x121\n" +
 	"\aflushes\x18\xf7\x04 \x03(\v2\x16.realmfs.FlushProgressR\aflushes\x12\x1e\n" +
 	"\n" +
-	"renewed_as\x18\xf6\x04 \x01(\tR\trenewedAs\"\xb2\x04\n" +
+	"renewed_as\x18\xf6\x04 \x01(\tR\trenewedAs\x12*\n" +
+	"\arenewal\x18\x98\f \x01(\v2\x0f.realmfs.HolderR\arenewal\"\xb2\x04\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x13\n" +
@@ -7462,99 +7471,100 @@ var file_meta_proto_depIdxs = []int32{
 	101, // 71: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 72: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	21,  // 73: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
-	56,  // 74: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	57,  // 75: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	76,  // 76: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	72,  // 77: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	15,  // 78: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	72,  // 79: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	102, // 80: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	102, // 81: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	15,  // 82: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	72,  // 83: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	72,  // 84: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	15,  // 85: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	103, // 86: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	72,  // 87: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	85,  // 88: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 89: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	104, // 90: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 91: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	59,  // 92: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	61,  // 93: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	62,  // 94: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	105, // 95: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	84,  // 96: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	106, // 97: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	63,  // 98: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	107, // 99: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	107, // 100: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	108, // 101: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	64,  // 102: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	65,  // 103: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	109, // 104: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	14,  // 105: realmfs.ShardTotals.seeded:type_name -> realmfs.SeedMark
-	110, // 106: realmfs.Vacancy.forerunners:type_name -> realmfs.Forerunner
-	83,  // 107: realmfs.VacancyRequest.header:type_name -> realmfs.Header
-	68,  // 108: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 109: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	111, // 110: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	71,  // 111: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	70,  // 112: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	69,  // 113: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	37,  // 114: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	112, // 115: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	77,  // 116: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	84,  // 117: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	84,  // 118: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	73,  // 119: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	74,  // 120: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	75,  // 121: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	113, // 122: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	72,  // 123: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	72,  // 124: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	38,  // 125: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	47,  // 126: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 127: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	72,  // 128: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	79,  // 129: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	83,  // 130: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	73,  // 131: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	76,  // 132: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	72,  // 133: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	83,  // 134: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 135: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	49,  // 136: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	79,  // 137: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	47,  // 138: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	72,  // 139: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	114, // 140: realmfs.Locks.locks:type_name -> realmfs.Lock
-	79,  // 141: realmfs.Remains.inode:type_name -> realmfs.Inode
-	85,  // 142: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	115, // 143: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	31,  // 144: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
-	79,  // 145: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
-	31,  // 146: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
-	110, // 147: realmfs.Part.LinkEdit.takes_along:type_name -> realmfs.Forerunner
-	116, // 148: realmfs.Part.LinkEdit.expected:type_name -> realmfs.Expected
-	5,   // 149: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	73,  // 150: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	58,  // 151: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	82,  // 152: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	60,  // 153: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	66,  // 154: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	67,  // 155: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	74,  // 156: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	15,  // 157: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	73,  // 158: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	76,  // 159: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	102, // 160: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	38,  // 161: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	162, // [162:162] is the sub-list for method output_type
-	162, // [162:162] is the sub-list for method input_type
-	162, // [162:162] is the sub-list for extension type_name
-	162, // [162:162] is the sub-list for extension extendee
-	0,   // [0:162] is the sub-list for field type_name
+	85,  // 74: realmfs.TimelineSession.renewal:type_name -> realmfs.Holder
+	56,  // 75: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	57,  // 76: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	76,  // 77: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	72,  // 78: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	15,  // 79: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	72,  // 80: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	102, // 81: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	102, // 82: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	15,  // 83: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	72,  // 84: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	72,  // 85: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	15,  // 86: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	103, // 87: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	72,  // 88: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	85,  // 89: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 90: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	104, // 91: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 92: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	59,  // 93: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	61,  // 94: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	62,  // 95: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	105, // 96: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	84,  // 97: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	106, // 98: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	63,  // 99: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	107, // 100: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	107, // 101: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	108, // 102: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	64,  // 103: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	65,  // 104: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	109, // 105: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	14,  // 106: realmfs.ShardTotals.seeded:type_name -> realmfs.SeedMark
+	110, // 107: realmfs.Vacancy.forerunners:type_name -> realmfs.Forerunner
+	83,  // 108: realmfs.VacancyRequest.header:type_name -> realmfs.Header
+	68,  // 109: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 110: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	111, // 111: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	71,  // 112: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	70,  // 113: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	69,  // 114: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	37,  // 115: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	112, // 116: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	77,  // 117: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	84,  // 118: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	84,  // 119: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	73,  // 120: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	74,  // 121: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	75,  // 122: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	113, // 123: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	72,  // 124: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	72,  // 125: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	38,  // 126: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	47,  // 127: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 128: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	72,  // 129: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	79,  // 130: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	83,  // 131: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	73,  // 132: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	76,  // 133: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 134: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	83,  // 135: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 136: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	49,  // 137: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	79,  // 138: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	47,  // 139: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	72,  // 140: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	114, // 141: realmfs.Locks.locks:type_name -> realmfs.Lock
+	79,  // 142: realmfs.Remains.inode:type_name -> realmfs.Inode
+	85,  // 143: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	115, // 144: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	31,  // 145: realmfs.Part.EntryEdit.leaves:type_name -> realmfs.Vacancy
+	79,  // 146: realmfs.Part.LinkEdit.replaced:type_name -> realmfs.Inode
+	31,  // 147: realmfs.Part.LinkEdit.follows:type_name -> realmfs.Vacancy
+	110, // 148: realmfs.Part.LinkEdit.takes_along:type_name -> realmfs.Forerunner
+	116, // 149: realmfs.Part.LinkEdit.expected:type_name -> realmfs.Expected
+	5,   // 150: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	73,  // 151: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	58,  // 152: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	82,  // 153: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	60,  // 154: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	66,  // 155: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67,  // 156: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	74,  // 157: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	15,  // 158: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	73,  // 159: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	76,  // 160: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	102, // 161: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	38,  // 162: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	163, // [163:163] is the sub-list for method output_type
+	163, // [163:163] is the sub-list for method input_type
+	163, // [163:163] is the sub-list for extension type_name
+	163, // [163:163] is the sub-list for extension extendee
+	0,   // [0:163] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

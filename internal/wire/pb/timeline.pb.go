@@ -336,6 +336,7 @@ type HeartbeatRequest struct {
 	Activity       *Activity `protobuf:"bytes,300,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
 	RosterVersion  uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	UsesSiteCaches bool      `protobuf:"varint,391,opt,name=uses_site_caches,json=usesSiteCaches,proto3" json:"uses_site_caches,omitempty"`
+	HeldName       []byte    `protobuf:"bytes,1560,opt,name=held_name,json=heldName,proto3" json:"held_name,omitempty"` // The latest that a reply has had.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -447,6 +448,13 @@ func (x *HeartbeatRequest) GetUsesSiteCaches() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetHeldName() []byte {
+	if x != nil {
+		return x.HeldName
+	}
+	return nil
+}
+
 type HeartbeatReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *MapChange             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`                               // Always set; without records if nothing is new.
@@ -464,6 +472,7 @@ type HeartbeatReply struct {
 	RestMilliseconds uint32 `protobuf:"varint,240,opt,name=rest_milliseconds,json=restMilliseconds,proto3" json:"rest_milliseconds,omitempty"`
 	// With `uses_site_caches` and TLS, from level 3: the warrant.AttestKey by which all that comes from a cache must be checked.
 	AttestKey     []byte `protobuf:"bytes,391,opt,name=attest_key,json=attestKey,proto3" json:"attest_key,omitempty"`
+	HeldName      []byte `protobuf:"bytes,1560,opt,name=held_name,json=heldName,proto3" json:"held_name,omitempty"` // To a supervisor whose credential is a renewal: proof of that, for the next one. See warrant.Key.HeldName.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +587,13 @@ func (x *HeartbeatReply) GetRestMilliseconds() uint32 {
 func (x *HeartbeatReply) GetAttestKey() []byte {
 	if x != nil {
 		return x.AttestKey
+	}
+	return nil
+}
+
+func (x *HeartbeatReply) GetHeldName() []byte {
+	if x != nil {
+		return x.HeldName
 	}
 	return nil
 }
@@ -2630,7 +2646,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xdf\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xfd\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
@@ -2643,7 +2659,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\bactivity\x18\xac\x02 \x01(\v2\x11.realmfs.ActivityR\bactivity\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\x12)\n" +
-	"\x10uses_site_caches\x18\x87\x03 \x01(\bR\x0eusesSiteCaches\"\x9b\x03\n" +
+	"\x10uses_site_caches\x18\x87\x03 \x01(\bR\x0eusesSiteCaches\x12\x1c\n" +
+	"\theld_name\x18\x98\f \x01(\fR\bheldName\"\xb9\x03\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -2659,7 +2676,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\x12,\n" +
 	"\x11rest_milliseconds\x18\xf0\x01 \x01(\rR\x10restMilliseconds\x12\x1e\n" +
 	"\n" +
-	"attest_key\x18\x87\x03 \x01(\fR\tattestKey\"'\n" +
+	"attest_key\x18\x87\x03 \x01(\fR\tattestKey\x12\x1c\n" +
+	"\theld_name\x18\x98\f \x01(\fR\bheldName\"'\n" +
 	"\x0fSessionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"\xbd\x02\n" +
 	"\rSessionsReply\x128\n" +

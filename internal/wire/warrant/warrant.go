@@ -52,6 +52,7 @@ const (
 	pointerKind
 	sharedSerialKind
 	nameKind
+	heldNameKind
 )
 
 // NewSecret draws a cluster's secret.

@@ -135,6 +135,14 @@ is 143 status "${pin[@]}" sh -c 'sleep 1000 & kill -TERM $PPID; wait'
 "${pin[@]}" sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; sleep 0.2; echo late >"$A/out/late") &' >/dev/null
 is late cat "$B/out/late"
 
+# One that 'realmfs pin' has had from its start does not, such as the reader of its log.
+cat >"$T/logged" <<'END'
+exec > >(cat >/dev/null)
+exec "$@"
+END
+timeout -s KILL 120 bash "$T/logged" "${pin[@]}" sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; sleep 0.2; echo later >"$A/out/late") &'
+is later cat "$B/out/late"
+
 fails 'after --' realmfs pin "$A/assets@own" true
 fails 'name a directory' realmfs pin -- true
 fails "no snapshot's name" realmfs pin "$A/assets@" -- true
