@@ -19,6 +19,8 @@ const ErrUnexpected = wire.Unexpected
 type Expected struct {
 	// Node has the name, or nothing has if it is zero. It may be from a snapshot, since only its number and its tag count.
 	Node Node
+	// AnyFile stands in place of Node, and accepts all but a directory.
+	AnyFile bool
 	// Contents, if set, are still the file's, and nobody has begun to write it and has yet to close it.
 	Contents *Contents
 	// Ctime, unless it is 0, is still the node's. A change to any of its attributes or links alters that.
@@ -48,7 +50,7 @@ type Subtree struct {
 }
 
 func (e *Expected) encode() *pb.Expected {
-	encoded := &pb.Expected{Ino: e.Node.Ino, Tag: e.Node.tag(), Ctime: e.Ctime}
+	encoded := &pb.Expected{Ino: e.Node.Ino, Tag: e.Node.tag(), AnyFile: e.AnyFile, Ctime: e.Ctime}
 	if c := e.Contents; c != nil {
 		encoded.Contents = &pb.Expected_Contents{Generation: c.Generation, Size: c.Size, Mtime: c.Mtime}
 	}
@@ -78,7 +80,8 @@ func (c *Client) expect(ctx context.Context, at Place, expected *Expected) (*pb.
 func (c *Client) checkOccupant(ctx context.Context, at Place, expected *pb.Expected) error {
 	met := false
 	err := c.lookup(ctx, at, intent{Use: func(n *inode) {
-		met = n.Record().Ino == expected.Ino && wire.IsAsExpected(expected, n.Record()) && (expected.Contents == nil || !n.HasChanges())
+		met = wire.IsExpectedInode(expected, n.Record().Ino) && wire.IsAsExpected(expected, n.Record()) &&
+			(expected.Contents == nil || !n.HasChanges())
 	}})
 	switch {
 	case errors.Is(err, syscall.ENOENT) && expected.Ino == 0:

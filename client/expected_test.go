@@ -68,6 +68,7 @@ func TestARemovalRefusesAnotherDirectory(t *testing.T) {
 		w.ok(w.b.FS().Rename(w.ctx, "/d", "/kept", 0))
 		w.mkdir(w.b, "/d")
 		w.fails(w.a.RemoveIf(w.ctx, w.placeOf("/d"), true, old), client.ErrUnexpected)
+		w.fails(w.a.RenameIf(w.ctx, w.placeOf("/d"), w.placeOf("/e"), 0, &client.Expected{AnyFile: true}, nil), client.ErrUnexpected)
 		w.ok(w.a.RemoveIf(w.ctx, w.placeOf("/d"), true, w.asItIs("/d")))
 	})
 }

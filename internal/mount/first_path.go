@@ -5,6 +5,7 @@ import (
 	"path"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // A rename's second path may follow a link on another file system that is newer than the walk, so it needs a walk of its own (walks.go).
@@ -96,7 +97,9 @@ func (r *request) lookUpStep(ctx context.Context, at client.Place) (client.Attr,
 	if w.first.note(w.told, at, attr) && r.confirmRetraced(w) {
 		attr, err = r.client.Lookup(w.walk.Context(r.ctx), at)
 	}
-	if w.first.isVoid { // It lasts until the next check of permissions, since the kernel repeats a lookup that has failed.
+	// What is found must be told, or the kernel would unmount all that is on it or below it. A check of permissions
+	// precedes every use of it. The mark lasts until that check, since the kernel repeats a lookup that has failed.
+	if w.first.isVoid && isGone(err) {
 		return client.Attr{}, errWalkAgain
 	}
 	return attr, err
@@ -108,9 +111,14 @@ func (r *request) hasJumpedFromUntrueStep() bool {
 		return false
 	}
 	w := r.ownWalker()
-	if !w.first.isRetracing || w.mayCheck(r.node) && w.isInItsCall(r) {
+	if !w.first.isVoid && (!w.first.isRetracing || w.mayCheck(r.node) && w.isInItsCall(r)) {
 		return false
-	} else if w.watch.SystemCall(r.caller.Pid) != w.told.call || r.confirmRetraced(w) { // The count can grow within a call.
+	}
+	switch call := w.watch.SystemCall(r.caller.Pid); { // The count can grow within a call.
+	case call != w.told.call && (call != caller.Unknown || !w.first.isVoid):
+		w.first.stop()
+		return false
+	case !w.first.isVoid && r.confirmRetraced(w):
 		return false
 	}
 	w.first.stop()

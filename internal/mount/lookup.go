@@ -17,7 +17,7 @@ const maxOtherNames = 16
 
 // Lookup answers one step of a path. The kernel may keep no name of the live tree, so it
 // asks for every step of every call, and each answer is true at some moment of that call.
-func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) (status fuse.Status) {
 	if in.Pid == 0 {
 		return f.lookupForOutsider(place{Dir: f.table.Node(in.NodeId), Name: name}, out)
 	}
@@ -28,7 +28,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	at := place{Dir: r.node, Name: name}
 	f.lookedUp.note(at.ByID(), f.hasLoggedAllWrites())
-	f.table.NoteAsked(at, in.Pid)
+	defer func() { f.noteTold(in.Pid, at, status, out) }()
 	r.beginStep()
 	if status, answered := r.lookupForTask(at, out); answered {
 		f.holdFound(out)
@@ -56,7 +56,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil {
 		err = r.found(at, attr, out)
-		r.noteTold(at, attr)
 	}
 	if err == nil {
 		r.noteFound(out)
@@ -119,6 +118,11 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
+	// A write may also begin to wait just after this answer.
+	if r.client.HasOtherWriter(attr.Node) && r.systemCall().LocksFileAndDirectory() {
+		r.enterStandIn(at, attr, &standIn{}, out)
+		return nil
+	}
 	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
 	switch {
 	case waits && !isSecond && !r.keepsUsualNode(attr):
@@ -212,7 +216,7 @@ func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState
 // standIn marks a node that only one lookup gives. An open of it is sent back (usual_node.go).
 type standIn struct {
 	// If the file has moved, these are its usual node and that node's former names. Otherwise
-	// a write to the file is waiting for another client.
+	// a write to the file is waiting for another client, or would have to.
 	usual       *node
 	formerNames []client.Place
 }

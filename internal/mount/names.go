@@ -93,27 +93,24 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 }
 
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
-	r := f.begin(interrupt, in, f.nodeAt(in.NodeId, name))
+	at := f.operand(in.Pid, in.NodeId, name)
+	r := f.begin(interrupt, in, at.node)
 	defer r.end()
-	if r.waitsUnlocked {
+	if f.tasks.isFixed(at.place) {
+		return fuse.EBUSY
+	} else if r.waitsUnlocked || !at.isKnown {
 		return r.stale()
 	}
-	at := place{Dir: r.node, Name: name}
-	if f.tasks.isFixed(at) {
-		return fuse.EBUSY
+	victim := f.dentryOf(at)
+	r.beganWithLookupOf(at.place)
+	remove := func(ctx context.Context) error { return f.client.RemoveIf(ctx, at.ByID(), dir, r.expected(at)) }
+	if err := r.removing([]*node{at.Dir}, []*dentry{victim}, remove); err != nil {
+		return r.changeStatus(err)
 	}
-	victim := f.table.Dentry(at)
-	r.beganWithLookupOf(at)
-	err := r.removing([]*node{at.Dir}, []*dentry{victim}, func(ctx context.Context) error { return f.client.Remove(ctx, at.ByID(), dir) })
-	if err == nil {
-		f.doubtLinks(victim)
-		f.table.Move(victim, place{})
-	}
-	if err == nil && dir {
-		f.table.NoteRemoval(at, in.Pid)
-		r.noteMovedDir(victim, place{})
-	}
-	return r.status(err)
+	f.doubtLinks(victim)
+	f.table.Remove(victim)
+	r.noteMovedDir(victim, place{})
+	return fuse.OK
 }
 
 // doubtLinks follows the removal of a name, which may be nil. The kernel lowers the link count that it holds, and refuses
@@ -128,47 +125,63 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if status, answered := f.renameForGuide(in); answered {
 		return status
 	}
-	r := f.begin(interrupt, &in.InHeader, f.nodeAt(in.NodeId, oldName), f.nodeAt(in.Newdir, newName))
+	from, to := f.operand(in.Pid, in.NodeId, oldName), f.operand(in.Pid, in.Newdir, newName)
+	r := f.begin(interrupt, &in.InHeader, from.node, to.node)
 	defer r.end()
-	flags := client.RenameFlags(in.Flags)
-	from, to := place{Dir: r.node, Name: oldName}, place{Dir: f.table.Node(in.Newdir), Name: newName}
-	if f.tasks.isFixed(from) || f.tasks.isFixed(to) {
+	if f.tasks.isFixed(from.place) || f.tasks.isFixed(to.place) {
 		return fuse.EBUSY
 	}
-	source, target := f.table.Dentry(from), f.table.Dentry(to)
-	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) || r.waitsUnlocked {
+	flags, source, target := client.RenameFlags(in.Flags), f.dentryOf(from), f.dentryOf(to)
+	if flags == 0 && f.wouldKillItself(from, to) || r.waitsUnlocked || !from.isKnown || !to.isKnown {
 		return r.stale()
 	}
+	expectedSource, expectedTarget := r.expected(from), r.expected(to)
 	if to.Dir != from.Dir {
 		r.noteChangeOf(to.Dir)
-		err := r.noteTakenOut(f.nodeAt(in.NodeId, oldName), to.Dir)
+		err := r.noteTakenOut(from.node, to.Dir)
 		if flags == client.Exchange && err == nil {
-			err = r.noteTakenOut(f.nodeAt(in.Newdir, newName), from.Dir)
+			err = r.noteTakenOut(to.node, from.Dir)
 		}
 		if err != nil {
 			return r.status(err)
 		}
+		if r.origin != nil && r.tasks.stepAmong(r.origin.Tasks) != nil { // It answers for the very files that it takes out.
+			if expectedSource = from.exactly(); flags == client.Exchange {
+				expectedTarget = to.exactly()
+			}
+		}
 	}
-	r.beganWithLookupOf(from)
-	rename := func(ctx context.Context) error { return f.client.Rename(ctx, from.ByID(), to.ByID(), flags) }
+	r.beganWithLookupOf(from.place)
+	rename := func(ctx context.Context) error {
+		return f.client.RenameIf(ctx, from.ByID(), to.ByID(), flags, expectedSource, expectedTarget)
+	}
 	if err := r.removing([]*node{from.Dir, to.Dir}, []*dentry{source, target}, rename); err != nil {
-		return r.status(err)
+		return r.changeStatus(err)
 	}
 	if to.Dir != from.Dir {
 		f.moves.shifts.Add(1)
 	}
-	if flags != client.Exchange {
-		from = place{}
+	var targetsPlace place
+	if flags == client.Exchange {
+		targetsPlace = from.place
+		f.table.Move(target, targetsPlace)
+	} else {
 		f.doubtLinks(target)
+		f.table.Remove(target)
 	}
-	if flags == 0 {
-		f.table.NoteRemoval(to, in.Pid)
-	}
-	f.table.Move(target, from)
-	f.table.Move(source, to)
-	r.noteMovedDir(target, from)
-	r.noteMovedDir(source, to)
+	f.table.Move(source, to.place)
+	r.noteMovedDir(target, targetsPlace)
+	r.noteMovedDir(source, to.place)
 	return fuse.OK
+}
+
+// wouldKillItself reports whether a rename of a directory to its own name must start again. It does nothing, but
+// the kernel asks only if it has got two nodes, and would then mark the second as dead.
+func (f *fileSystem) wouldKillItself(from, to operand) bool {
+	if from.place == to.place { // The name has changed between the two lookups.
+		return to.node != nil && to.node.ID.IsDir()
+	}
+	return from.ByID() == to.ByID() && f.table.Spare(f.dentryOf(to))
 }
 
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

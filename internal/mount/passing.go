@@ -73,7 +73,7 @@ func (r *request) onlyPasses(dir *node, attr client.Attr) bool {
 	w := r.ownWalker()
 	call := w.presentCall(r)
 	hasOldTimes := r.needsWalk() && w.walk.SkipsTimes
-	return call.KeepsNoDirectoryUnseen() && (!hasOldTimes || !call.IsStat()) &&
+	return call.KeepsNoDirectoryUnseen() && !w.first.isVoid && (!hasOldTimes || !call.IsStat()) &&
 		(attr.Access().AllowsAll(neededFor(attr)) || r.strictTask() == nil)
 }
 

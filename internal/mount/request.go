@@ -27,6 +27,7 @@ type request struct {
 	origin        *client.Origin // Set by attribute.
 	ignoresLocks  bool           // It changes nothing, or has no caller (lost_locks.go).
 	waitsUnlocked bool           // Its answer must be stale() (unlocked_wait.go).
+	isLastTry     bool           // It changes a directory, and the kernel may already have started its call again.
 	locked        []*node        // See holdsLockOf.
 	walker        *walker        // Set if the request has taken its thread's (walks.go).
 	cohort        *overdue.Cohort

@@ -238,14 +238,6 @@ func (r *request) holdsLockOf(n *node) {
 	n.noteLocked()
 }
 
-// nodeAt returns what has a name in a directory, or nil.
-func (f *fileSystem) nodeAt(dir uint64, name string) *node {
-	if entry := f.table.Dentry(place{Dir: f.table.Node(dir), Name: name}); entry != nil {
-		return entry.Node()
-	}
-	return nil
-}
-
 // noteSize must precede each answer and notification that gives the kernel a size of the node.
 func (all *runs) noteSize(size uint64) {
 	all.mu.Lock()

@@ -11,33 +11,26 @@ import (
 )
 
 // The kernel applies the rule for sticky directories to what its lookup found, and another mount
-// can give the name to somebody else's file just afterwards. So the shard applies the rule again.
-// It spares what the kernel is known to have judged, since only the kernel sees capabilities.
+// can give the name to somebody else's file just afterwards. A call's last try accepts that file (told_names.go), so the shard
+// applies the rule again. It spares what the kernel has judged, since only the kernel sees capabilities.
 
-// noteTold follows a lookup. A thread's last one of a name is what the kernel judges its call by.
-func (r *request) noteTold(at place, attr client.Attr) {
-	if r.caller.Uid != 0 {
-		r.table.NoteTold(at, attr.Node, r.caller.Pid)
-	}
-}
-
-// removing takes away names in some directories. The answers for those may be nil.
+// removing takes away names in some directories. The answers that the caller has had for those may be nil.
 // A root that may lack the capability has the kernel judge again, if a name has come to lead elsewhere.
 func (r *request) removing(dirs []*node, names []*dentry, remove func(context.Context) error) error {
 	isAnothers := func(dir *node) bool {
 		told := r.table.LastAttr(dir)
 		return told.Mode&syscall.S_ISVTX != 0 && told.Uid != 0 && !dir.ID.ReadOnly()
 	}
-	if r.caller.Uid != 0 {
-		return remove(client.ObeySticky(r.ctx, r.caller.Uid, r.judged(names...)...))
-	} else if !slices.ContainsFunc(dirs, isAnothers) {
-		return remove(r.ctx)
-	}
 	var found []uint64
 	for _, name := range names {
 		if name != nil {
 			found = append(found, name.Node().ID.Ino)
 		}
+	}
+	if r.caller.Uid != 0 {
+		return remove(client.ObeySticky(r.ctx, r.caller.Uid, found...))
+	} else if !slices.ContainsFunc(dirs, isAnothers) {
+		return remove(r.ctx)
 	}
 	if err := remove(client.ObeySticky(r.ctx, 0, found...)); client.Errno(err) != syscall.EPERM {
 		return err
@@ -46,6 +39,3 @@ func (r *request) removing(dirs []*node, names []*dentry, remove func(context.Co
 	}
 	return errWalkAgain
 }
-
-// judged returns the inodes that the kernel is known to have checked for this call.
-func (r *request) judged(names ...*dentry) []uint64 { return r.table.ToldTo(r.caller.Pid, names...) }

@@ -84,7 +84,7 @@ func (r *request) startsAgain(op uint32) bool {
 // awaitMappedWritesOrLeave is awaitMappedWrites for a change. It reports true if the answer must be ESTALE instead.
 func (r *request) awaitMappedWritesOrLeave(op uint32) (leave bool) {
 	locksDir := r.node.ID.IsDir() && (changesNames(op) || locksItsNode(op))
-	if locksDir && !r.secondWalks.take(r.caller.Pid) && !r.node.ID.SnapDir {
+	if r.isLastTry = locksDir && r.secondWalks.take(r.caller.Pid); locksDir && !r.isLastTry && !r.node.ID.SnapDir {
 		err := r.mappings.Await(r.ctx, mapped.Change{FailsAtOtherWriter: true})
 		if !errors.Is(err, mapped.ErrOtherWriter) {
 			return false

@@ -189,6 +189,12 @@ func (c SystemCall) MayRename() bool {
 	return c.MayBeNarrow && !c.UsesWhatItFinds()
 }
 
+// LocksFileAndDirectory reports whether the call is known to be one that waits for a file's lock while it has a directory's.
+func (c SystemCall) LocksFileAndDirectory() bool {
+	isOld := (c.Number == oldUnlink || c.Number == oldLink) && runtime.GOARCH == "amd64"
+	return c.Renames() || !c.MayBeNarrow && (isOld || c.Number == unix.SYS_UNLINKAT || c.Number == unix.SYS_LINKAT)
+}
+
 // ChangesByPath reports whether the call is known to change what a path leads to.
 // All such calls but bind walk their path a second time after ESTALE, and that one is left out.
 func (c SystemCall) ChangesByPath() bool {

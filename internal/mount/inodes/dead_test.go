@@ -7,14 +7,11 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-const remover, onlooker = 7, 8
-
 var shot = client.Attr{Node: client.Node{Ino: client.Root.Ino + 1<<20}, Mode: syscall.S_IFDIR}
 
-// findShot is a thread's lookup, which finds the shot under a name.
-func findShot(table *Table[*node], name string, thread uint32) *node {
+// findShot is a lookup that finds the shot under a name.
+func findShot(table *Table[*node], name string) *node {
 	at := atTop(table, name)
-	table.NoteAsked(at, thread)
 	table.FollowReturn(at, shot.Node)
 	table.FollowRename(at, shot.Node, func(*node) bool { return true })
 	return table.Enter(at, shot, LinkState{})
@@ -35,27 +32,26 @@ func TestNoLookupGivesADirectoryThatTheKernelMayTakeForDead(t *testing.T) {
 	} {
 		t.Run(way, func(t *testing.T) {
 			table := newTable()
-			dead := findShot(table, "shot", remover)
+			dead := findShot(table, "shot")
 			table.Open(dead, false)
 			for _, name := range c.meanwhile {
 				if name != "" {
-					findShot(table, name, onlooker)
+					findShot(table, name)
 					continue
 				}
-				table.NoteAsked(atTop(table, "shot"), onlooker)
 				table.Missing(atTop(table, "shot"))
 			}
-			table.NoteRemoval(atTop(table, "shot"), remover)
+			table.Remove(table.DentryOf(dead, atTop(table, "shot")))
 			if c.isGuided {
 				table.BeginMove(dead, atTop(table, c.later))
 				table.EndMove(dead, atTop(table, c.later), true)
 			}
 			state, _ := table.Save()
 			remounted, _ := Restore(state, table.newNode)
-			if findShot(table, c.later, onlooker) == dead {
+			if findShot(table, c.later) == dead {
 				t.Error("a lookup gives the dead node")
 			}
-			if findShot(remounted, c.later, onlooker).Number == dead.Number {
+			if findShot(remounted, c.later).Number == dead.Number {
 				t.Error("a lookup gives the dead node after a remount")
 			}
 		})
@@ -65,23 +61,16 @@ func TestNoLookupGivesADirectoryThatTheKernelMayTakeForDead(t *testing.T) {
 // A new node would not have the directory's locks.
 func TestADirectoryKeepsItsNodeWhenItsFormerNameIsUsedAgain(t *testing.T) {
 	table := newTable()
-	n := findShot(table, "shot", remover)
+	n := findShot(table, "shot")
 	table.Open(n, false)
-	findShot(table, "v1", onlooker)
-	table.NoteAsked(atTop(table, "shot"), remover)
-	table.NoteAsked(atTop(table, "shot"), onlooker)
-	table.NoteRemoval(atTop(table, "shot"), remover)
-	if findShot(table, "v1", onlooker) != n {
+	findShot(table, "v1")
+	table.Remove(table.DentryOf(table.Enter(atTop(table, "shot"), directory(1), LinkState{}), atTop(table, "shot")))
+	if findShot(table, "v1") != n {
 		t.Fatal("it has a new node after another client's rename")
 	}
 	table.Move(table.Dentry(atTop(table, "v1")), atTop(table, "v2"))
-	table.NoteRemoval(atTop(table, "v1"), 0)
-	if findShot(table, "v3", onlooker) != n {
+	table.Remove(table.Dentry(atTop(table, "v1")))
+	if findShot(table, "v3") != n {
 		t.Fatal("it has a new node after this mount's rename")
-	}
-	table.Release(n, false)
-	table.Forget(n.Number, n.lookups)
-	if left := atTop(table, "").Dir.leavers; len(left) > 0 {
-		t.Errorf("a forgotten node still has the former names %v", left)
 	}
 }

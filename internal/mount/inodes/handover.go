@@ -32,7 +32,6 @@ type NameState struct {
 	Dir              uint64
 	Name             string
 	IsLatest, Linked bool
-	ToldTo           uint32
 }
 
 // Save returns the state, and the node of each of its inodes. The table must not change while the state is in use.
@@ -48,7 +47,7 @@ func (t *Table[N]) Save() (State, []N) {
 		}
 		for _, d := range i.names {
 			if d.dir.lookups > 0 || d.dir.Number == fuse.FUSE_ROOT_ID { // The kernel has no name in a directory that it has forgotten.
-				saved.Names = append(saved.Names, NameState{d.dir.Number, d.name, d.isLatest(), d.linked, d.toldTo})
+				saved.Names = append(saved.Names, NameState{d.dir.Number, d.name, d.isLatest(), d.linked})
 			}
 		}
 		state.Inodes, nodes = append(state.Inodes, saved), append(nodes, n)
@@ -84,7 +83,7 @@ func Restore[N Node[N]](state State, newNode func(client.Attr) N) (*Table[N], []
 }
 
 func (i *Inode[N]) restoreName(dir *Inode[N], s NameState) {
-	d := &Dentry[N]{dir: dir, child: i, name: s.Name, linked: s.Linked, toldTo: s.ToldTo}
+	d := &Dentry[N]{dir: dir, child: i, name: s.Name, linked: s.Linked}
 	if i.names = append(i.names, d); !s.IsLatest {
 		return
 	}

@@ -27,8 +27,6 @@ type Dentry[N any] struct {
 	checked LinkState
 	// linked says that the name has been seen to be true together with all the child's others, and not to be false since.
 	linked bool
-	// toldTo is the last thread that was given this answer, or 0.
-	toldTo uint32
 }
 
 // Node returns what the name leads to.
@@ -40,7 +38,7 @@ func (d *Dentry[N]) isLatest() bool { return d.dir.children[d.name] == d }
 
 func (d *Dentry[N]) detach() {
 	if d.isLatest() {
-		d.leave()
+		delete(d.dir.children, d.name)
 	}
 	if d.dir.displaced[d.child.ID] == d {
 		delete(d.dir.displaced, d.child.ID)
@@ -53,7 +51,7 @@ func (i *Inode[N]) displace(name string) {
 	if d == nil {
 		return
 	}
-	if d.leave(); !d.child.ID.IsDir() || d.child.ID.ReadOnly() {
+	if delete(i.children, name); !d.child.ID.IsDir() || d.child.ID.ReadOnly() {
 		return
 	}
 	if i.displaced == nil {
@@ -90,7 +88,6 @@ func (i *Inode[N]) addName(dir *Inode[N], name string) *Dentry[N] {
 	}
 	dir.displace(name)
 	i.removeName(dir, name)
-	i.dropFormerNames(func(f *Dentry[N]) bool { return f.dir == dir && f.name == name })
 	d = &Dentry[N]{dir: dir, name: name, child: i}
 	if dir.children == nil {
 		dir.children = map[string]*Dentry[N]{}
@@ -221,6 +218,27 @@ func (t *Table[N]) Dentry(at Place[N]) *Dentry[N] {
 	return at.latest()
 }
 
+// DentryOf returns an answer that gave a node at a place, whether that is still the latest or not.
+func (t *Table[N]) DentryOf(n N, at Place[N]) *Dentry[N] {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if d := at.latest(); d != nil && d.child == n.inode() {
+		return d
+	}
+	return &Dentry[N]{dir: at.Dir.inode(), name: at.Name, child: n.inode()}
+}
+
+// Remove mirrors this mount's own removal or replacement of a name, which may be nil. The kernel marks a directory's node as dead, so
+// that it lists nothing and takes no new name. No lookup gives it again, should the directory turn up after all, as by a rollback.
+func (t *Table[N]) Remove(d *Dentry[N]) {
+	if d != nil && d.child.ID.IsDir() && !d.child.ID.ReadOnly() {
+		t.mu.Lock()
+		d.child.mayBeDead = true
+		t.mu.Unlock()
+	}
+	t.Move(d, Place[N]{})
+}
+
 // Move mirrors what the kernel does to a dentry, which may be nil, after this mount's
 // own rename. Given the zero Place, it mirrors a removal.
 func (t *Table[N]) Move(d *Dentry[N], to Place[N]) {
@@ -231,8 +249,10 @@ func (t *Table[N]) Move(d *Dentry[N], to Place[N]) {
 	defer t.mu.Unlock()
 	d.detach()
 	d.child.removeName(d.dir, d.name)
+	if d.child.ID.IsDir() && !d.child.ID.ReadOnly() { // It has one dentry, though a revalidation may have found it under another name meanwhile.
+		d.child.dropAllNames()
+	}
 	if to != (Place[N]{}) && d.child.lookups > 0 {
-		d.child.dropAllFormerNames() // The rename has the lock that their removal would hold.
 		d.child.addName(to.Dir.inode(), to.Name)
 	}
 }
@@ -254,28 +274,6 @@ func (t *Table[N]) Spare(target *Dentry[N]) (walkAgain bool) {
 	target.dir.spared = target.name
 	target.detach()
 	return true
-}
-
-// NoteTold notes the thread whose lookup has found that a name leads to id.
-func (t *Table[N]) NoteTold(at Place[N], id client.Node, thread uint32) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if d := at.latest(); d != nil && d.child.ID == id {
-		d.toldTo = thread
-	}
-}
-
-// ToldTo returns the inode numbers behind those of some dentries that a thread was the last to
-// be given. A dentry may be nil.
-func (t *Table[N]) ToldTo(thread uint32, names ...*Dentry[N]) (inos []uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, d := range names {
-		if d != nil && thread != 0 && d.toldTo == thread {
-			inos = append(inos, d.child.ID.Ino)
-		}
-	}
-	return inos
 }
 
 // LinkState changes whenever a file's names may have changed, in the cluster or in the table.
@@ -459,7 +457,6 @@ func (t *Table[N]) EndMove(dir N, to Place[N], isTrueName bool) {
 	i := dir.inode()
 	i.moving = false
 	i.dropAllNames() // This mount's own rename may have added one meanwhile.
-	i.dropFormerNames(func(f *Dentry[N]) bool { return f.dir != to.Dir.inode() || f.name != to.Name })
 	if isTrueName && t.knownLocked(to, i.ID) == nil {
 		i.addName(to.Dir.inode(), to.Name)
 	} else {

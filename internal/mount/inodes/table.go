@@ -44,19 +44,17 @@ type Inode[N any] struct {
 	// names are those under which the kernel has been given the node. One that has proved
 	// stale stays, because a rename that is under way may still hold it.
 	names       []*Dentry[N]
-	nameChanges uint64                      // Counts the additions to names, and the doubts about them.
-	children    map[string]*Dentry[N]       // Of a directory: the latest answer for each name in it.
-	displaced   map[client.Node]*Dentry[N]  // Of a directory: former answers that gave a directory which the kernel still has.
-	leavers     map[string][]*formerName[N] // Of a directory: the directories that have left each name in it (dead.go).
-	formerNames []*formerName[N]            // Of a directory: where it is among the leavers.
-	spared      string                      // Of a directory: the name for which Spare expects a second try.
-	moving      bool                        // Of a directory: the kernel may or may not have moved it (BeginMove).
-	attr        fuse.Attr                   // What the kernel was told last.
-	owners      []uint32                    // Those of whom the kernel may take one for the owner.
-	used        time.Time                   // When it was last looked up, or picked for pruning.
+	nameChanges uint64                     // Counts the additions to names, and the doubts about them.
+	children    map[string]*Dentry[N]      // Of a directory: the latest answer for each name in it.
+	displaced   map[client.Node]*Dentry[N] // Of a directory: former answers that gave a directory which the kernel still has.
+	spared      string                     // Of a directory: the name for which Spare expects a second try.
+	moving      bool                       // Of a directory: the kernel may or may not have moved it (BeginMove).
+	attr        fuse.Attr                  // What the kernel was told last.
+	owners      []uint32                   // Those of whom the kernel may take one for the owner.
+	used        time.Time                  // When it was last looked up, or picked for pruning.
 	picked      bool
 	wasOpened   bool
-	mayBeDead   bool // Of a directory: no lookup may give it again (NoteRemoval).
+	mayBeDead   bool // Of a directory: no lookup may give it again (Remove).
 }
 
 func (i *Inode[N]) inode() *Inode[N] { return i }
@@ -157,7 +155,6 @@ func (t *Table[N]) Forget(number, lookups uint64) {
 	for _, d := range i.names {
 		d.detach()
 	}
-	i.dropAllFormerNames()
 }
 
 // Usual returns the node that a lookup of a file gives, or nil if it would make one.

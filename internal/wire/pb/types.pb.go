@@ -1362,6 +1362,7 @@ type Expected struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"` // 0 if nothing is to have the name.
 	Tag           uint64                 `protobuf:"fixed64,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	AnyFile       bool                   `protobuf:"varint,7,opt,name=any_file,json=anyFile,proto3" json:"any_file,omitempty"` // In place of those two: the name is no directory's.
 	Contents      *Expected_Contents     `protobuf:"bytes,3,opt,name=contents,proto3" json:"contents,omitempty"`
 	Ctime         int64                  `protobuf:"varint,6,opt,name=ctime,proto3" json:"ctime,omitempty"`             // 0 accepts any.
 	Top           uint64                 `protobuf:"varint,4,opt,name=top,proto3" json:"top,omitempty"`                 // If set, the name's directory is this one, or lies below it,
@@ -1412,6 +1413,13 @@ func (x *Expected) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *Expected) GetAnyFile() bool {
+	if x != nil {
+		return x.AnyFile
+	}
+	return false
 }
 
 func (x *Expected) GetContents() *Expected_Contents {
@@ -3884,10 +3892,11 @@ const file_types_proto_rawDesc = "" +
 	"\x03tag\x18x \x01(\x06R\x03tag\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x8b\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xa6\x02\n" +
 	"\bExpected\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
-	"\x03tag\x18\x02 \x01(\x06R\x03tag\x126\n" +
+	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x19\n" +
+	"\bany_file\x18\a \x01(\bR\aanyFile\x126\n" +
 	"\bcontents\x18\x03 \x01(\v2\x1a.realmfs.Expected.ContentsR\bcontents\x12\x14\n" +
 	"\x05ctime\x18\x06 \x01(\x03R\x05ctime\x12\x10\n" +
 	"\x03top\x18\x04 \x01(\x04R\x03top\x12%\n" +

@@ -5,11 +5,6 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// meets reports whether a name leads to the expected inode. Either may be nil. The name's shard checks that it still does.
-func meets(expected *pb.Expected, entry *pb.Entry) bool {
-	return expected == nil || expected.Ino == entry.GetIno()
-}
-
 // expect hands the rest of what is expected at a place to the shards that can check it. The plan has all its edits.
 func (p *Plan) expect(expected *pb.Expected, place *pb.Place) {
 	if expected == nil {

@@ -267,7 +267,7 @@ func (p *Plan) remove(op *pb.Remove, view View) error {
 	if err != nil {
 		return err
 	}
-	if !meets(op.Victim, entry) {
+	if !wire.IsExpectedInode(op.Victim, entry.Ino) {
 		return wire.Refused(wire.Unexpected)
 	}
 	if err := checkSticky(op.Remover, op.Place, entry, view); err != nil {
@@ -326,7 +326,7 @@ func (p *Plan) rename(op *pb.Rename, view View) error {
 		return wire.Refused(syscall.ENOENT)
 	case op.NoReplace && target != nil:
 		return wire.Refused(syscall.EEXIST)
-	case !meets(op.Source, source) || !meets(op.Target, target):
+	case !wire.IsExpectedInode(op.Source, source.Ino) || !wire.IsExpectedInode(op.Target, target.GetIno()):
 		return wire.Refused(wire.Unexpected)
 	case source.Ino == target.GetIno():
 		// Two names of one file: POSIX says to do nothing. But they were read one
