@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,7 +30,7 @@ const (
 	recordSize = 5 << 18 // A write of this size has three pieces.
 )
 
-// slots are the names among which directories are moved. The first has the working directory at the start, and the last is free.
+// slots are the names among which directories are moved. The first has the working directory at the start.
 var slots = []string{"/queue/job", "/queue/next", "/queue/spare", "/done/job"}
 
 // raceRound is one shot, in which two mounts race. A seed fixes their calls, but not the order in which those meet.
@@ -73,49 +74,59 @@ func (r *raceRound) soon(call func() error) func() error {
 }
 
 func (r *raceRound) prepare() {
-	for _, dir := range append([]string{"/assets", "/done", "/logs", "/plates"}, slots[:3]...) {
+	for _, dir := range append([]string{"/assets", "/done", "/logs"}, slots...) {
 		check(r.t, os.MkdirAll(r.shot(0)+dir, 0o755))
 	}
-	files := []string{"/logs/log", "/frame", "/plates/0", "/plates/1"}
+	files := []string{"/logs/log", "/frame"}
 	for _, name := range append(files, slots[0]+"/mine") {
 		check(r.t, unix.Mknod(r.shot(0)+name, 0o644, 0))
 	}
+	swapper := r.random.IntN(3)
 	for mount := range 2 {
 		bindOver(r.t, r.shot(mount)+"/assets")
-		r.addMoves(mount)
+		r.addMoves(mount, mount == swapper)
 		r.addSaves(mount)
 		r.addWrites(mount)
+	}
+	for i := range 12 {
+		plate := fmt.Sprint("/plates", i, "/plate")
+		files = append(files, plate)
+		r.addReplacement(r.shot(i%2) + plate)
 	}
 	r.addTruncation(r.random.IntN(2))
 	snapshot := r.shot(r.random.IntN(2)) + "/.snap/review"
 	r.unhindered = append(r.unhindered, r.soon(func() error { return unix.Mkdir(snapshot, 0o755) }))
-	r.loops = append(r.loops, chmods(r.cluster.MountPath(r.random.IntN(2))+r.top, shotsWay)...)
+	if r.random.IntN(3) == 0 { // They slow all else down.
+		r.loops = append(r.loops, chmods(r.cluster.MountPath(r.random.IntN(2))+r.top, shotsWay)...)
+	}
 	for _, name := range files {
 		writeAt(r.t, open(r.t, r.shot(2)+name, os.O_WRONLY), 0, "c")
 	}
 }
 
 // addMoves has a mount rename and remove directories, while programs work in one of them and look at it.
-func (r *raceRound) addMoves(mount int) {
+func (r *raceRound) addMoves(mount int, onlySwaps bool) {
 	shot := r.shot(mount)
 	dir := open(r.t, shot+slots[0], unix.O_PATH)
 	r.workingDirs = append(r.workingDirs, dir)
-	for i := range 3 { // They keep it locked, which holds a change between its lookups and its request.
+	for i := range 6 { // They keep it locked, which holds a change between its lookups and its request.
 		name, fd := fmt.Sprint("frame", mount, i), int(dir.Fd())
 		r.loops = append(r.loops, func() error { return errors.Join(unix.Mknodat(fd, name, 0o644, 0), unix.Unlinkat(fd, name, 0)) })
 	}
 	r.loops = append(r.loops, func() error { return allow(unix.Access(shot+slots[0], unix.F_OK), syscall.ENOENT) })
-	for range 2 {
-		one, other := shot+slots[max(0, r.random.IntN(12)-8)], shot+slots[r.random.IntN(len(slots))]
+	if onlySwaps {
+		r.unhindered = append(r.unhindered, r.soon(func() error { return allow(exchange(shot+slots[0], shot+slots[1]), raceErrors...) }))
+		return
+	}
+	for range 1 + r.random.IntN(4)/3 {
+		one, other := shot+slots[max(0, r.random.IntN(24)-20)], shot+slots[r.random.IntN(len(slots))]
 		changes := []func() error{
 			func() error { return exchange(one, other) },
-			func() error { return exchange(one, shot+slots[1]) },
+			func() error { return exchange(one, shot+slots[3]) },
 			func() error { return unix.Rename(one, shot+slots[3]) },
 			func() error { return unix.Rename(other, one) },
 			func() error { return unix.Rmdir(one) },
-			func() error {
-				return errors.Join(allow(unix.Rename(one, other), raceErrors...), unix.Mkdir(one, 0o755))
-			},
+			func() error { return errors.Join(allow(unix.Rename(one, shot+slots[3]), raceErrors...), unix.Mkdir(one, 0o755)) },
 		}
 		change := changes[r.random.IntN(len(changes))]
 		r.unhindered = append(r.unhindered, r.soon(func() error { return allow(change(), raceErrors...) }))
@@ -128,14 +139,16 @@ var raceErrors = []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMP
 // addSaves has a mount rename files, which nothing may fail.
 func (r *raceRound) addSaves(mount int) {
 	shot := r.shot(mount)
-	temporary, plate := fmt.Sprint(shot, "/status.", mount), fmt.Sprint(shot, "/plates/", mount)
-	r.loops = append(r.loops, func() error {
-		return errors.Join(unix.Mknod(temporary, 0o644, 0), unix.Rename(temporary, shot+"/status"))
-	})
+	temporary := fmt.Sprint(shot, "/status.", mount)
+	r.loops = append(r.loops, func() error { return errors.Join(unix.Mknod(temporary, 0o644, 0), unix.Rename(temporary, shot+"/status")) })
+}
 
+// addReplacement makes a file, which is then written and at about the same moment replaced or removed.
+func (r *raceRound) addReplacement(plate string) {
+	check(r.t, errors.Join(os.Mkdir(path.Dir(plate), 0o755), unix.Mknod(plate, 0o644, 0), unix.Mknod(plate+".new", 0o644, 0)))
 	file := open(r.t, plate, os.O_WRONLY)
-	check(r.t, unix.Mknod(plate+".new", 0o644, 0))
-	r.calls = append(r.calls, r.soon(func() error { _, err := file.WriteString("x"); return err }))
+	write := r.soon(func() error { _, err := file.WriteString("x"); return err })
+	r.calls = append(r.calls, r.soon(write)) // A write needs no walk, so it starts later.
 	if r.random.IntN(2) == 0 {
 		r.unhindered = append(r.unhindered, r.soon(func() error { return unix.Unlink(plate) }))
 	} else {
