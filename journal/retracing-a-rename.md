@@ -20,7 +20,7 @@ Two equal texts from one starting point can only lead apart if something changes
 | The second path | What follows |
 |---|---|
 | takes the same steps, gets the same answers, and comes to the source's name | The call ends as if both paths had been resolved at the first one's time. |
-| takes another step, gets another answer, or jumps | A new walk checks the steps that were retraced. If one is no longer true, the kernel gets ESTALE and starts again, without this short cut. |
+| takes another step, gets another answer, or jumps | A new walk checks the steps that were retraced. If one is no longer true, the kernel gets ESTALE, [at its next check of permissions](fixed/bug-mount-chmod-beside-a-rename-unmounts-volumes.md), and starts again, without this short cut. |
 | ends the call with no further request | The first path has passed the same steps, so it takes a link that was turned during the call to another bind of this mount. That gives EXDEV, where a directory that was removed just before would have given ENOENT. |
 
 No answer is older than the call in any of these, which is what the manual promises. That also holds if the caller changes the text while the kernel has it.

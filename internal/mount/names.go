@@ -103,7 +103,9 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	victim := f.dentryOf(at)
 	r.beganWithLookupOf(at.place)
-	remove := func(ctx context.Context) error { return f.client.RemoveIf(ctx, at.ByID(), dir, r.expected(at)) }
+	remove := func(ctx context.Context) error {
+		return r.displacing(at, func(expected *client.Expected) error { return f.client.RemoveIf(ctx, at.ByID(), dir, expected) })
+	}
 	if err := r.removing([]*node{at.Dir}, []*dentry{victim}, remove); err != nil {
 		return r.changeStatus(err)
 	}
@@ -135,7 +137,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if flags == 0 && f.wouldKillItself(from, to) || r.waitsUnlocked || !from.isKnown || !to.isKnown {
 		return r.stale()
 	}
-	expectedSource, expectedTarget := r.expected(from), r.expected(to)
+	expectedSource, expectedTarget := r.expectedMover(from), r.expectedMover(to)
 	if to.Dir != from.Dir {
 		r.noteChangeOf(to.Dir)
 		err := r.noteTakenOut(from.node, to.Dir)
@@ -146,14 +148,18 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			return r.status(err)
 		}
 		if r.origin != nil && r.tasks.stepAmong(r.origin.Tasks) != nil { // It answers for the very files that it takes out.
-			if expectedSource = from.exactly(); flags == client.Exchange {
-				expectedTarget = to.exactly()
-			}
+			expectedSource, expectedTarget = from.exactly(), to.exactly()
 		}
 	}
 	r.beganWithLookupOf(from.place)
 	rename := func(ctx context.Context) error {
-		return f.client.RenameIf(ctx, from.ByID(), to.ByID(), flags, expectedSource, expectedTarget)
+		onto := func(expected *client.Expected) error {
+			return f.client.RenameIf(ctx, from.ByID(), to.ByID(), flags, expectedSource, expected)
+		}
+		if flags == client.Exchange {
+			return onto(expectedTarget)
+		}
+		return r.displacing(to, onto)
 	}
 	if err := r.removing([]*node{from.Dir, to.Dir}, []*dentry{source, target}, rename); err != nil {
 		return r.changeStatus(err)

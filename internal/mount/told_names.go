@@ -93,18 +93,29 @@ func (f *fileSystem) dentryOf(o operand) *dentry {
 	return f.table.DentryOf(o.node, o.place)
 }
 
-// expected returns what the shard must find.
-//
-// A call that has no try left would fail at a second race, and many machines may keep saving one file by rename. So one file
-// may then pass for another. The kernel's mistake about a file ends with the next lookup, and the shard applies the sticky bit.
-func (r *request) expected(o operand) *client.Expected {
-	switch {
-	case r.isLastTry && o.node == nil:
-		return nil
-	case r.isLastTry && !o.node.ID.IsDir():
+// A call that has no try left would fail at a second race, and many machines may keep saving one file by rename. So
+// it then accepts what can do the kernel no lasting harm. Its mistake about a file ends with the next lookup.
+
+// expectedMover returns what the shard must find under a name whose owner gets another. Only a directory needs a permission for that.
+func (r *request) expectedMover(o operand) *client.Expected {
+	if r.isLastTry && o.node != nil && !o.node.ID.IsDir() {
 		return &client.Expected{AnyFile: true}
 	}
 	return o.exactly()
+}
+
+// displacing makes a change that takes a victim's name away. For another victim, the shard applies the sticky bit itself (sticky.go).
+func (r *request) displacing(victim operand, change func(*client.Expected) error) error {
+	if r.isLastTry && (victim.node == nil || !victim.node.ID.IsDir()) {
+		return change(nil)
+	}
+	err := change(victim.exactly())
+	if r.isLastTry && errors.Is(err, client.ErrUnexpected) { // A directory that has been removed may as well be marked as dead.
+		if attr, statErr := r.client.Stat(r.ctx, victim.node.ID, client.Latest); isGone(statErr) || statErr == nil && attr.Links == 0 {
+			return change(nil)
+		}
+	}
+	return err
 }
 
 func (o operand) exactly() *client.Expected {

@@ -131,6 +131,22 @@ func TestNoRaceFailsTheSavesOfOneFileByRename(t *testing.T) {
 	together(t, savers...)
 }
 
+func TestNoRaceFailsTheRemovalOfADirectoryThatOthersRemoveAndMakeAgain(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startAsRoot(t, 4)
+	var users []func() error
+	for i := range 4 {
+		dir := cluster.MountPath(i) + "/scratch"
+		users = append(users, func() (err error) {
+			for n := 0; n < 200 && err == nil; n++ {
+				err = errors.Join(allow(unix.Mkdir(dir, 0o755), syscall.EEXIST), allow(unix.Rmdir(dir), syscall.ENOENT))
+			}
+			return err
+		})
+	}
+	together(t, users...)
+}
+
 func allow(err error, allowed ...syscall.Errno) error {
 	if slices.ContainsFunc(allowed, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
 		return nil

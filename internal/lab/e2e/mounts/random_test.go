@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -226,11 +227,13 @@ func testRandomCalls(t *testing.T, d dirs) {
 }
 
 // testRacingCalls makes the same calls all at once. None may show the kernel's
-// walking again, as ESTALE, or fail in any way that a local disk would not.
+// walking again, as ESTALE, or fail in any way that a local disk would not. The exception is the
+// removal or move of a directory, if another call has changed the name of one meanwhile.
 func testRacingCalls(t *testing.T, d dirs) {
 	usual := []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ENOTDIR, syscall.EISDIR}
 	check(t, plant(d.a+"/top"))
 	var tasks []func() error
+	var begun, ended atomic.Int64 // The calls that may change a directory's name.
 	for seed, mount := range []string{d.a, d.a, d.a, d.b, d.b, d.b} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		view, err := openTree(mount + "/top")
@@ -238,8 +241,17 @@ func testRacingCalls(t *testing.T, d dirs) {
 		check(t, err)
 		tasks = append(tasks, repeat(hammerTime, func(step int) error {
 			call := randomCall(random, step)
+			verb, _, _ := strings.Cut(call.text, " ")
+			endedBefore := ended.Load()
+			if slices.Contains([]string{"mkdir", "rmdir", "move"}, verb) {
+				begun.Add(1)
+				defer ended.Add(1)
+			}
 			_, err := call.run(view)
-			if errno, _ := errors.AsType[syscall.Errno](err); err != nil && !slices.Contains(usual, errno) {
+			errno, _ := errors.AsType[syscall.Errno](err)
+			if errno == syscall.ESTALE && (verb == "rmdir" || verb == "move") && begun.Load()-endedBefore > 1 {
+				return nil
+			} else if err != nil && !slices.Contains(usual, errno) {
 				return fmt.Errorf("%s: %w", call.text, err)
 			}
 			return nil
