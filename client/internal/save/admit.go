@@ -21,8 +21,10 @@ type condition func(*admission, context.Context) (met bool, err error)
 
 var (
 	toHoldLease = []condition{(*admission).lease}
-	toResize    = []condition{(*admission).lease, (*admission).quota}
-	toWrite     = []condition{(*admission).lease, (*admission).quota, (*admission).place, (*admission).base, (*admission).space}
+	toResize    = []condition{(*admission).lease, (*admission).betweenWrites, (*admission).quota}
+	toWrite     = []condition{
+		(*admission).behindTruncations, (*admission).lease, (*admission).quota, (*admission).place, (*admission).base, (*admission).space,
+	}
 )
 
 // admission is one change's way into the log. Its methods need Committer.mu.
@@ -43,6 +45,7 @@ type admission struct {
 	checkedBases  []uint64 // By object index.
 	spaceWait     roomWait
 
+	awaitsGap        bool     // It counts in Inode.awaitingGap.
 	holdsUpWriteBack bool     // See PendingWrite.SeekRoom.
 	soughtSpace      *Session // The one in which it has last asked the stores for space.
 	leaseBackoff     wire.Backoff

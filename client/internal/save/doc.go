@@ -46,7 +46,7 @@
 //  3. A file has uncommitted changes only while this session has its write lease, and the release follows them in the log (R13).
 //  4. While it has any, its record stays at the generation on which the first of them builds. Both move on in one step.
 //  5. A commit names only versions that two stores have on disk (R10).
-//  6. No commit divides a write() that is known to continue (writelog/split.go has the limits).
+//  6. No commit divides a write() that is known to continue (writelog/split.go has the limits), and no truncation does (between_writes.go).
 //  7. If an accepted write is lost, so is all that follows it. The session ends, its writers fail for good,
 //     and no change is admitted until a program has been told (R14).
 //  8. A Session that has ended stays so. Whoever has given up the lock must check that its session has not ended meanwhile.

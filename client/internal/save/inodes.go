@@ -30,6 +30,8 @@ type Inode struct {
 	unclosed   bool   // No writer has called close(2) since this client's last change.
 	restarts   uint64 // How often this client has emptied it.
 
+	awaitingGap int // The truncations and punches that have met a write() under way, and are not yet logged.
+
 	keepers       int    // The calls of KeepLeases that keep its lease.
 	writtenBackAt uint64 // The tick of its latest write-back.
 

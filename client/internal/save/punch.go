@@ -27,7 +27,7 @@ func (f *File) Punch(ctx context.Context, by Caller, offset, length uint64, exte
 	c := f.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.session.log.EndSplitWritesTo(f.inode)
+	c.session.log.EndSplitWrite(f)
 	err := p.admit(ctx, change)
 	if err == nil {
 		p.log(change)
@@ -43,7 +43,9 @@ type punch struct{ from, to uint64 }
 func (p *punch) lastObject() uint64 { return (p.to - 1) / realm.ObjectSize }
 
 func (p *punch) admit(ctx context.Context, a *admission) error {
-	conditions := []condition{(*admission).lease, (*admission).quota, (*admission).roomForHole, p.findZeros, (*admission).base, (*admission).space}
+	conditions := []condition{
+		(*admission).lease, (*admission).betweenWrites, (*admission).quota, (*admission).roomForHole, p.findZeros, (*admission).base, (*admission).space,
+	}
 	defer a.countWaiting(-1)
 	for {
 		if err := a.await(ctx, conditions); !errors.Is(err, ErrNeedsRoom) {

@@ -94,14 +94,12 @@ func (f *File) truncateInTurn(ctx context.Context, by Caller, caller uint64) err
 	c, n := f.committer, f.inode
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.session.log.EndSplitWritesTo(n)
 	// The lease takes a commit, during which another frame could take the turn. The truncation meets any error again.
 	if (&admission{file: f, by: by, write: &Write{}}).await(ctx, toHoldLease) == nil {
 		n.lease.waiters++
 		f.awaitTurnLocked(ctx, caller, true)
 		n.lease.waiters--
 	}
-	c.session.log.EndSplitWritesTo(n)
 	err := f.resizeLocked(ctx, by, 0, true)
 	if err == nil {
 		c.session.log.BeginTurn(n, f, caller)

@@ -23,7 +23,8 @@ type Write struct {
 	MayAppend bool
 	// More says that the same write() may continue in the handle's next request.
 	// Until it has, or clearly won't, none of it is committed and the lease stays. Any
-	// other write to the file, a truncation or a Sync of it shows that it won't.
+	// other write to the file, a Sync of it or a truncation through this handle shows that it won't.
+	// A truncation through another handle waits.
 	More bool
 	// Part says that it may continue, but that only the lease has to stay. It needs a Call that is a Run.
 	Part bool
@@ -119,7 +120,7 @@ func (f *File) resize(ctx context.Context, by Caller, size uint64, mayShorten bo
 	}
 	f.committer.mu.Lock()
 	defer f.committer.mu.Unlock()
-	f.committer.session.log.EndSplitWritesTo(f.inode)
+	f.committer.session.log.EndSplitWrite(f)
 	f.awaitTurnLocked(ctx, 0, size == 0)
 	return f.resizeLocked(ctx, by, size, mayShorten)
 }
@@ -144,6 +145,7 @@ func (f *File) logSizeLocked(by Caller, s *Session, size uint64, what edit) {
 
 // endResizeLocked follows a truncation or a punch, which has been logged unless there is an error.
 func (f *File) endResizeLocked(ctx context.Context, change *admission, err error) error {
+	change.leaveGap()
 	f.noteRefusalLocked(err)
 	f.committer.reviewLocked(f.inode)
 	if err == nil && (f.synchronous || change.session.tookMuchRoom(f.inode)) {

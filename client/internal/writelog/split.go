@@ -403,6 +403,32 @@ func (l *Log) FindEnd(inode Inode) bool {
 	return l.awaitsCutCall(inode)
 }
 
+// SeekGap reports whether no write() to a file may continue. Otherwise it has each run ended after its present call.
+// Unlike a cut or a recall, it never ends a write whose caller is slow.
+func (l *Log) SeekGap(inode Inode) (found bool) {
+	found = true
+	for handle, w := range l.splitWrites {
+		switch {
+		case w.inode != inode:
+		case w.progress() == Returned:
+			l.EndSplitWrite(handle)
+		case handle != w.call: // Otherwise it has only write-backs, and the call's pieces will bring all of its bytes again.
+			w.hurry()
+			found = false
+		}
+	}
+	if c := l.cutCalls[inode]; c != nil && !c.isOver() {
+		c.run.FindEnd()
+		return false
+	}
+	return found
+}
+
+// IsInMidCall reports whether a piece that has arrived may continue a write(), whose earlier pieces may have been committed.
+func (l *Log) IsInMidCall(inode Inode, handle Handle) bool {
+	return l.InSplitWrite(handle) || l.cutCalls[inode] != nil
+}
+
 // Starve notes that the next piece of a handle's split write has waited for room at the stores.
 // It reports whether the write has kept others waiting for so long that it must fail.
 func (l *Log) Starve(handle Handle, waited time.Duration) bool {
