@@ -100,6 +100,13 @@ func (l *leader) settled(live records.Reader, ino uint64, at realm.Position, use
 	return use(live)
 }
 
+// comesWithEntry reports whether an answer about a directory, which is settled, may bring the inode of one of its entries. A name outside
+// a restore's tree can lead into it: to its top, or to a file with several names. The caller then asks about that inode by itself.
+// It needs a View, unless the read is in a snapshot.
+func (m *Machine) comesWithEntry(r records.Reader, ino realm.Ino, at realm.Position) bool {
+	return ino.Shard() == m.id && (at != realm.Live || r.IsFrozenTree() || m.checkSettled(r, uint64(ino), at) == nil)
+}
+
 // isTakenAway reports whether a gradual switch has taken the last name of an inode, which may be nil. Readers may still find it.
 func isTakenAway(job *pb.Restore, inode *pb.Inode) bool {
 	return wire.IsGradual(job) && inode.GetVoided() == uint64(realm.Forever) && inode.Ctime == job.Time

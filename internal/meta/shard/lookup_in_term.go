@@ -54,7 +54,7 @@ func (l *leader) lookupCovered(s scope, request *pb.LookupRequest) *pb.LookupRep
 	} else if entry == nil {
 		return reply
 	}
-	if realm.Ino(entry.Ino).Shard() != l.machine.id {
+	if !l.machine.comesWithEntry(s.Reader, realm.Ino(entry.Ino), realm.Live) {
 		return nil
 	}
 	file, _ := s.stat(0, realm.Ino(entry.Ino), realm.Live) // Nothing covers nil.

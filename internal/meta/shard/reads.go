@@ -229,7 +229,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		if request.Listings {
 			reply.Listings = l.listingsFrom(s, g, at, realm.Ino(dir), ino)
 		}
-		if ino.Shard() != l.machine.id {
+		if !l.machine.comesWithEntry(r, ino, at) {
 			return nil
 		}
 		if reply.Inode, err = s.stat(0, ino, at); err != nil {
@@ -382,7 +382,7 @@ func (l *leader) permitPages(ctx context.Context, pages ...*pb.ListReply) {
 
 // addInode returns how many bytes it has added. It leaves out an inode that has just gone.
 func (l *leader) addInode(s scope, g grants, ino realm.Ino, at realm.Position, page *pb.ListReply) int {
-	if ino.Shard() != l.machine.id {
+	if !l.machine.comesWithEntry(s.Reader, ino, at) {
 		return 0
 	}
 	inode, err := s.stat(0, ino, at)

@@ -103,7 +103,7 @@ func (l *leader) lookupLost(ctx context.Context, request *pb.LookupRequest) (*pb
 	reply.Position, err = l.view(request.Snapshot, func(r records.Reader) (err error) {
 		if s := scopeOf(ctx, r); !s.hasDir(realm.Ino(request.Place.Dir), at) && !s.seesDir(ino, at) {
 			err = errLostPart
-		} else if ino.Shard() == l.machine.id {
+		} else if l.machine.comesWithEntry(r, ino, at) {
 			reply.Inode, err = s.stat(0, ino, at)
 		}
 		return err

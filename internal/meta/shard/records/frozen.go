@@ -28,6 +28,9 @@ func (r Reader) FreezeTree(top realm.Ino) (Reader, *kv.State) {
 	return tree.Read(frozen), frozen
 }
 
+// IsFrozenTree reports whether the reader is from FreezeTree.
+func (r Reader) IsFrozenTree() bool { return r.frozenTop != 0 }
+
 // MayBeOutdated reports whether the reader is from FreezeTree, and an inode, or a way to it, may have changed since.
 func (r Reader) MayBeOutdated(inode *pb.Inode) bool {
 	if r.frozenTop == 0 || realm.Ino(inode.Ino).IsDir() {
