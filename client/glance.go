@@ -17,6 +17,7 @@ type Glimpse struct {
 	Node     Node
 	Size     uint64
 	UID, GID uint32
+	Mode     uint32 // It is 0 if the shard runs a release that does not tell.
 
 	known   save.Version // Of the contents that the client has seen.
 	changed bool         // The shard has others.
@@ -34,7 +35,7 @@ func (c *Client) Glance(ctx context.Context, files []Node, see func(Glimpse)) {
 	for _, file := range files {
 		if n := c.tree.Known(file.id()); n != nil && n.HasChanges() { // Its shard is behind.
 			attr := c.attr(n)
-			written = append(written, Glimpse{Node: file, Size: attr.Size, UID: attr.UID, GID: attr.GID, known: attr.version})
+			written = append(written, Glimpse{Node: file, Size: attr.Size, UID: attr.UID, GID: attr.GID, Mode: attr.Mode, known: attr.version})
 		} else {
 			others[file.shard()] = append(others[file.shard()], file)
 		}
@@ -72,7 +73,7 @@ func (c *Client) glanceAt(ctx context.Context, shard realm.Shard, files []Node, 
 func (c *Client) glimpseOf(node Node, file *pb.GlanceReply_File) Glimpse {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	g := Glimpse{Node: node, Size: file.Size, UID: file.Uid, GID: file.Gid}
+	g := Glimpse{Node: node, Size: file.Size, UID: file.Uid, GID: file.Gid, Mode: file.Mode}
 	if n := c.tree.Known(g.Node.id()); n != nil {
 		g.known, g.changed = c.committer.VersionLocked(n), file.Generation != 0 && file.Generation != n.Record().GetGeneration()
 	}

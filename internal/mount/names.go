@@ -49,6 +49,9 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	}
 	at := place{Dir: r.node, Name: name}
 	r.node = f.table.Node(in.Oldnodeid)
+	if err := r.mayLink(); err != nil {
+		return r.status(err)
+	}
 	if err := r.noteTakenOut(r.node, at.Dir); err != nil {
 		return r.status(err)
 	}

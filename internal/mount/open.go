@@ -164,6 +164,8 @@ func (r *request) mayOpenInstead(in *fuse.CreateIn, file *client.File, attr clie
 	}
 	if in.Flags&syscall.O_TRUNC == 0 {
 		return nil
+	} else if len(r.table.OpenNodes(attr.Node)) > 0 { // The truncation may have to wait for a write, which it must not with the directory locked.
+		return errWalkAgain
 	}
 	waiting, cancel := context.WithTimeout(r.ctx, lockedPatience)
 	defer cancel()

@@ -14,7 +14,7 @@ import (
 // enterFresh answers a lookup, and makes sure that the kernel goes on with no older attributes.
 //
 // The kernel discards an answer that follows refreshAttr, and asks again before most checks. But it judges chmod, chown
-// and a removal from a sticky directory by the owner that it has, and link by the link count. So those are handed
+// and a removal from a sticky directory by the owner that it has, and link by the link count and testedBits. So those are handed
 // over first (permissions.go). In case the mount cannot reach the node, a new owner's answer is not discarded either.
 func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkState, out *fuse.EntryOut) {
 	newOwner := r.hasOtherOwner(r.table.Known(at, attr.Node), attr)

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +35,11 @@ type permissions struct {
 
 func permissionsOf(attr fuse.Attr) permissions { return permissions{attr.Mode, attr.Owner} }
 
+// differsUnasked reports whether there is a difference by which the kernel may judge a call before it asks.
+func (p permissions) differsUnasked(other permissions) bool {
+	return p.owner != other.owner || testedBits(p.mode) != testedBits(other.mode)
+}
+
 // heldPermissions is what the mount knows of those that the kernel holds of one node. The zero value is that of a new node.
 type heldPermissions struct {
 	locking atomic.Bool // A hand-over has the inode's lock, or waits for it.
@@ -42,7 +48,7 @@ type heldPermissions struct {
 	latest  permissions // Those of the latest answer.
 	changes uint64      // Of latest.
 	inDoubt bool        // The kernel may hold others.
-	// unasked says that the doubt covers the owner or the link count. The kernel uses those straight after a lookup.
+	// unasked says that the doubt covers the owner, the link count or testedBits. The kernel uses those straight after a lookup.
 	unasked bool
 	// imposed are those of an answer that the kernel takes whatever crosses it, but only when the calling thread
 	// runs. They are zero once the inode's lock has changed hands.
@@ -63,7 +69,7 @@ func (h *heldPermissions) tell(p permissions) { h.locked(func() { h.tellLocked(p
 func (h *heldPermissions) tellLocked(p permissions) {
 	if h.latest != p && h.latest != (permissions{}) {
 		h.changes++
-		h.inDoubt, h.unasked = true, h.unasked || h.latest.owner != p.owner
+		h.inDoubt, h.unasked = true, h.unasked || h.latest.differsUnasked(p)
 	}
 	h.latest = p
 }
@@ -358,27 +364,31 @@ func heldAttr(fd, flags int) (stat unix.Statx_t, err error) {
 	return stat, err
 }
 
-// pushOwner gives the kernel the owner of an open file or directory, if that has
-// changed. Before fchmod it asks nothing, and would refuse the new owner by itself.
-func (r *request) pushOwner(n *node) {
+// pushPermissions gives the kernel those of a node that a descriptor holds, if it would judge a call by old ones.
+// Before fchmod it asks nothing, and would refuse the new owner by itself.
+func (r *request) pushPermissions(n *node) {
 	attr, err := r.client.Stat(r.ctx, n.ID, client.Latest)
-	if err != nil || !r.isOpenWithOtherOwner(n, attr) || n.pushing.Swap(true) {
+	f, latest := r.fileSystem, permissionsOf(kernelAttr(r.enforceable(attr)))
+	if err != nil || !f.needsPush(n, latest) || n.pushing.Swap(true) {
 		return
 	}
-	f := r.fileSystem
-	n.permissions.tell(permissionsOf(kernelAttr(f.enforceable(attr))))
+	n.permissions.tell(latest)
 	go func() { // It can wait for a directory's lock.
 		defer n.pushing.Store(false)
 		f.pushingOwner.Lock()
 		defer f.pushingOwner.Unlock()
 		ctx, cancel := context.WithTimeout(f.ctx, guidePatience)
 		defer cancel()
-		if f.table.IsOpen(n) {
+		if f.hasDescriptor(n) {
 			_ = (&request{fileSystem: f, ctx: ctx}).settlePermissions(n) // The next poll tries again.
 		}
 	}()
 }
 
-func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
-	return (f.hasOtherOwner(n, attr) || n.permissions.needsMoreThanALookup()) && f.table.IsOpen(n)
+func (f *fileSystem) needsPush(n *node, latest permissions) bool {
+	return (permissionsOf(f.table.LastAttr(n)).differsUnasked(latest) || n.permissions.needsMoreThanALookup()) && f.hasDescriptor(n)
+}
+
+func (f *fileSystem) hasDescriptor(n *node) bool {
+	return f.table.IsOpen(n) || f.table.Find(n.Number) == n && slices.Contains(f.kept.all(), n)
 }

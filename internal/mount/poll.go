@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -22,6 +25,11 @@ func (f *fileSystem) pollOpenNodes(wasOpen map[*node]int) {
 		isOpen, polled := f.tasks.withoutUnwatched(f.table.AllOpen()), map[client.Node][]*node{}
 		for n, handles := range isOpen {
 			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasReader() || n.mayHavePages()) { // A brief listing or save costs no call.
+				polled[n.ID] = append(polled[n.ID], n)
+			}
+		}
+		for _, n := range f.kept.all() {
+			if !slices.Contains(polled[n.ID], n) {
 				polled[n.ID] = append(polled[n.ID], n)
 			}
 		}
@@ -44,13 +52,15 @@ func (f *fileSystem) catchUpAll(polled map[client.Node][]*node) {
 	r := request{fileSystem: f, ctx: ctx}
 	f.client.Glance(ctx, slices.Collect(maps.Keys(polled)), func(seen client.Glimpse) {
 		for _, n := range polled[seen.Node] {
-			if n.mayHavePages() && !n.pages.Mirror.Shows(seen) && n.pages.IsIdle() { // Otherwise a drop may be stuck, and more would pile up.
+			isOpen := f.table.IsOpen(n)
+			if isOpen && n.mayHavePages() && !n.pages.Mirror.Shows(seen) && n.pages.IsIdle() { // Otherwise a drop may be stuck, and more would pile up.
 				round.Go(func() { r.renewPages(n) })
 			} else if n.hasReader() && !n.pages.Reaches(seen.Size) {
 				round.Go(func() { r.catchUp(n, client.Latest) })
 			}
-			if f.isOpenWithOtherOwner(n, client.Attr{UID: seen.UID, GID: seen.GID}) {
-				round.Go(func() { r.pushOwner(n) })
+			mode := cmp.Or(seen.Mode, f.table.LastAttr(n).Mode)
+			if f.needsPush(n, permissions{mode, fuse.Owner{Uid: seen.UID, Gid: seen.GID}}) {
+				round.Go(func() { r.pushPermissions(n) })
 			}
 		}
 	})

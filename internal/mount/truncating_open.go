@@ -15,6 +15,7 @@ const maxLockedOpens = 256
 //
 // The kernel does not lock the inode for such an open. An append that is under way would keep its place
 // at the old end, and the kernel would raise the size to that again. So the mount takes the lock itself.
+// No other write needs that, since the client keeps every truncation from falling between two pieces.
 func (r *request) excludeAppends(flags uint32) (done func()) {
 	if flags&syscall.O_TRUNC == 0 || !r.node.pages.HasAppender() {
 		return func() {}

@@ -149,6 +149,8 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 func (r *request) mayChangeXattr(name string) error {
 	if !r.node.ID.ReadOnly() && (isForeign(name) || name == capabilityXattr) {
 		return syscall.ENOTSUP
+	} else if !r.obeysSticky(name) {
+		return syscall.EPERM
 	}
 	return nil
 }

@@ -213,3 +213,46 @@ func TestALateWriteIsNotHiddenByTheStateBeforeASwitch(t *testing.T) {
 		s.wantFile("x/d0/f0", "old")
 	})
 }
+
+// The target has had its attributes restored, and the switch has yet to close.
+func TestAParentShowsItsSwitchingChildAsItWas(t *testing.T) {
+	play(t, Options{Shards: 1, Stores: 3}, func(scene *scene) {
+		s := supervised{scene, scene.Connect("boss")}
+		g, begin := prepareGradual(s)
+		const closed = 0o700
+		s.must(s.a.SetAttr(s.ctx, "x", client.AttrChange{Mode: new(uint32(closed))}))
+		var restored atomic.Bool
+		proceed := make(chan struct{})
+		s.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			var request pb.EditsRequest
+			if call.Request.Method == wire.Edits.ID && proto.Unmarshal(call.Request.Message, &request) == nil &&
+				slices.ContainsFunc(request.Edits, func(edit *pb.Edit) bool { return edit.GetAttributes() == g.top.Ino }) {
+				fate.HoldReply = proceed
+				restored.Store(true)
+			}
+			return fate
+		})
+		for begin(); !restored.Load(); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		reader := s.Connect("reader")
+		top, err := reader.Lookup(s.ctx, client.Place{Dir: client.Root, Name: "x"})
+		if s.must(err); top.Mode&0o777 != closed {
+			t.Errorf("a lookup gives the mode %o", top.Mode)
+		}
+		s.wantFile("x/added/f", "added")
+		page, err := wire.List.Ask(s.ctx, s.Router, realm.Root.Shard(), &pb.ListRequest{
+			Header: &pb.Header{Shard: uint32(realm.Root.Shard())}, Dir: uint64(realm.Root), Inodes: true,
+		})
+		s.must(err)
+		if slices.ContainsFunc(page.Inodes, func(inode *pb.Inode) bool { return inode.Ino == g.top.Ino && inode.Mode&0o777 != closed }) {
+			t.Error("a listing gives the restored mode")
+		}
+		close(proceed)
+		s.must(<-g.done)
+		if top, err = reader.Lookup(s.ctx, client.Place{Dir: client.Root, Name: "x"}); top.Mode&0o777 == closed {
+			t.Errorf("afterwards a lookup gives the mode %o, and %v", top.Mode, err)
+		}
+	})
+}

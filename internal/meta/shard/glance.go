@@ -21,7 +21,9 @@ const climbWork = wire.AncestorWeight * wire.WeightWork
 func (l *leader) glance(ctx context.Context, request *pb.GlanceRequest) (*pb.GlanceReply, error) {
 	reply := &pb.GlanceReply{}
 	return reply, l.eachVisible(ctx, request.Header.Session, request.Inos, func(file *pb.Inode) {
-		reply.Files = append(reply.Files, &pb.GlanceReply_File{Ino: file.Ino, Size: file.Size, Uid: file.Uid, Gid: file.Gid, Generation: file.Generation})
+		reply.Files = append(reply.Files, &pb.GlanceReply_File{
+			Ino: file.Ino, Size: file.Size, Uid: file.Uid, Gid: file.Gid, Mode: file.Mode, Generation: file.Generation,
+		})
 	})
 }
 

@@ -5217,6 +5217,7 @@ type GlanceReply_File struct {
 	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
 	Generation    uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"` // 0 from a meta that does not tell.
+	Mode          uint32                 `protobuf:"varint,6,opt,name=mode,proto3" json:"mode,omitempty"`             // Likewise.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5282,6 +5283,13 @@ func (x *GlanceReply_File) GetGid() uint32 {
 func (x *GlanceReply_File) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *GlanceReply_File) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
 	}
 	return 0
 }
@@ -5965,9 +5973,9 @@ const file_shard_proto_rawDesc = "" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"L\n" +
 	"\rGlanceRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
-	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\xb0\x01\n" +
+	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\xc5\x01\n" +
 	"\vGlanceReply\x12/\n" +
-	"\x05files\x18\x01 \x03(\v2\x19.realmfs.GlanceReply.FileR\x05files\x1ap\n" +
+	"\x05files\x18\x01 \x03(\v2\x19.realmfs.GlanceReply.FileR\x05files\x1a\x84\x01\n" +
 	"\x04File\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x10\n" +
@@ -5975,7 +5983,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xca\x01\n" +
+	"generation\x12\x12\n" +
+	"\x04mode\x18\x06 \x01(\rR\x04mode\"\xca\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
