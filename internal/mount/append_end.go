@@ -223,7 +223,7 @@ func (f *fileSystem) grow(n *node, size uint64) {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if g.told = true; all.lockHolders > 0 {
+	if g.told = true; all.lockHolders > 0 && !all.isInSetAttr {
 		all.endGrowthLocked()
 	} else if !all.isWritingLocked() && !g.hasMarker {
 		g.hasMarker = true

@@ -4,13 +4,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // No handle that was opened with O_APPEND is cached. But RWF_APPEND or fcntl can make an append of any write, and the kernel copies a cached one
 // into its pages at its own size before it sends a request. If that size rose meanwhile, the copy would cover another client's bytes,
-// and the stores into them. So it rises only while the inode's lock is known to be held by something else.
+// and the stores into them. So it rises only while the inode's lock is seen to be held by something else.
+// No look can be sure of that, since an append may stand still between taking its offset and its copy. Its piece then shows what has happened.
 
 const (
 	// markerPatience is how long a rise waits for the lock before it finds out who has that. It may be a seek that needs the rise.
@@ -25,6 +29,16 @@ func (all *runs) mayUncoverAppend(size uint64) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return len(all.cachedWriters) > 0 && size > min(all.size, all.own.end)
+}
+
+// reportCoveredStores is for a cached piece that lies below the kernel's size, and does not go there. It has been copied over whatever stores
+// those pages had, so their write-backs must fail. If one has come before the piece, that may have saved an append's bytes in the wrong place.
+func (r *request) reportCoveredStores(in *fuse.WriteIn, c *run, isAppend bool) {
+	var followsWriteBack bool
+	c.locked(func() { followsWriteBack = c.unordered })
+	if covered := r.node.mapped.Cover(spans.Of(in.Offset, in.Offset+uint64(in.Size))); len(covered) > 0 && isAppend && followsWriteBack {
+		_ = r.files.get(in.Fh).RefuseWriteBack(mapped.ErrCovered) // The handles keep that for their programs.
+	}
 }
 
 // isLockedByNoCachedAppend reports whether the node's lock is held by an unanswered request that is known to be none.

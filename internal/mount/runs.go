@@ -41,6 +41,7 @@ type runs struct {
 	way           keptWay
 	lockHolders   int  // The unanswered requests, other than writes, for which the kernel keeps the node locked.
 	mayTruncate   bool // The latest of them is a setattr, and is not known to keep the size.
+	isInSetAttr   bool // It is any setattr. An append sends one to clear setuid, after it has taken its offset.
 
 	size    uint64  // What the kernel has been told last, or has written up to since.
 	resized bool    // It has been told another size since the last piece came.
@@ -223,6 +224,12 @@ func (all *runs) endBy(thread uint32) {
 	}
 }
 
+func (all *runs) noteHolder(op uint32) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.mayTruncate, all.isInSetAttr = op == opSetAttr, op == opSetAttr
+}
+
 func (all *runs) addLockHolders(count int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -233,7 +240,7 @@ func (all *runs) addLockHolders(count int) {
 // run, and no write-back begins another meanwhile, since a marker could not pass the request.
 func (r *request) holdsLockOf(n *node) {
 	r.locked = append(r.locked, n)
-	n.runs.noteMayTruncate(r.op == opSetAttr)
+	n.runs.noteHolder(r.op)
 	n.runs.addLockHolders(1)
 	n.noteLocked()
 }

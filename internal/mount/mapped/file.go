@@ -164,7 +164,7 @@ func (f *File) Overwrite(s spans.Span) {
 	}
 }
 
-// Cover is for a cached write() that is about to fail. It returns the parts that may have
+// Cover is for a cached write() that is about to fail, or goes elsewhere. It returns the parts that may have
 // replaced mapped writes. A write-back of their pages then reports that loss.
 func (f *File) Cover(s spans.Span) (parts spans.Set) {
 	f.mu.Lock()

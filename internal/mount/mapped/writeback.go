@@ -17,7 +17,8 @@ import (
 
 var (
 	errMixedPage = fmt.Errorf("another client has changed a page that was written through a mapping: %w", syscall.EIO)
-	errCovered   = fmt.Errorf("a write that failed has replaced bytes that were written through a mapping: %w", syscall.EIO)
+	// ErrCovered is for stores that the kernel has copied a write() over, whose bytes have not gone there.
+	ErrCovered = fmt.Errorf("a write that failed or went elsewhere has replaced bytes that were written through a mapping: %w", syscall.EIO)
 )
 
 // Handle is the part of a client.File that a write-back uses.
@@ -89,7 +90,7 @@ func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 	intact := slices.Equal(f.covered.Gaps(page.span()), []spans.Span{page.span()})
 	f.mu.Unlock()
 	if !intact {
-		_ = h.RefuseWriteBack(errCovered) // The program hears of that, and the page's other writes are saved.
+		_ = h.RefuseWriteBack(ErrCovered) // The program hears of that, and the page's other writes are saved.
 	}
 
 	basis, err := old.basis, client.ErrOtherBasis

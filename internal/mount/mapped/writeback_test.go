@@ -45,7 +45,7 @@ func TestAWriteBackUndoesNoOtherChange(t *testing.T) {
 		refusal error
 	}{
 		"a write of this mount":                {func(f *File, h *fakeHandle) { h.page[2] = 'w'; f.Overwrite(third) }, "m.w", nil},
-		"a write that failed":                  {func(f *File, _ *fakeHandle) { f.Cover(third); f.Overwrite(third) }, "m..", errCovered},
+		"a write that failed":                  {func(f *File, _ *fakeHandle) { f.Cover(third); f.Overwrite(third) }, "m..", ErrCovered},
 		"another client":                       {byOtherClient, "..o", errMixedPage},
 		"another client, after a cached write": {func(f *File, h *fakeHandle) { f.Patch(1, []byte("."), 1); byOtherClient(f, h) }, "..o", errMixedPage},
 		"another page":                         {func(_ *File, h *fakeHandle) { h.basis = 2 }, "m..", nil},

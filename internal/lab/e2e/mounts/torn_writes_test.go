@@ -19,7 +19,11 @@ func TestNoTruncationTearsAWrite(t *testing.T) {
 		scenario{"an open", func(t *testing.T, d dirs) { testTruncatingOpen(t, d.a, d.a, os.O_WRONLY) }},
 		scenario{"beside a cached write", func(t *testing.T, d dirs) { testTruncatingOpen(t, d.a, d.a, os.O_RDWR|os.O_SYNC) }},
 		scenario{"on another mount", func(t *testing.T, d dirs) { testTruncatingOpen(t, d.a, d.b, os.O_WRONLY) }},
-		scenario{"by path while the write waits for a lease", func(t *testing.T, d dirs) { testTruncationOfAStandIn(t, d, cluster) }},
+		scenario{"by path while the write waits for a lease", func(t *testing.T, d dirs) {
+			for _, name := range []string{"/1", "/2", "/3"} { // Either call may be the first to use the lease.
+				testTruncationOfAStandIn(t, dirs{d.a + name, d.b + name}, cluster)
+			}
+		}},
 	)
 }
 
@@ -57,7 +61,8 @@ func testTruncatingOpen(t *testing.T, writers, openers string, flags int) {
 // While a write waits, a lookup gives another node of its file, and the kernel locks that for the truncation.
 func testTruncationOfAStandIn(t *testing.T, d dirs, cluster *local.Cluster) {
 	source, play := stallingWrite(t)
-	file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY)
+	check(t, os.Mkdir(d.a, 0o755))
+	file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
 	writeAt(t, open(t, d.b+"/log", os.O_WRONLY), 0, "b")
 	check(t, cluster.Pause(secondMount))
 	var await func() error
