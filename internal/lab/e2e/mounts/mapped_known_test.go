@@ -76,3 +76,20 @@ func TestAMappingFollowsItsOwnMountsCachedAppends(t *testing.T) {
 		check(t, exec.Command("python3", "-c", flagAppender, log).Run())
 	})
 }
+
+// The source lies on another mount, so that of the mapping gets no request for the read.
+func TestAnUnseenReadIntoAMappingSurvivesTheDropOfItsPages(t *testing.T) {
+	known.Bug(t, "mount-read-into-mapping-lost", func(t *testing.T) {
+		fill := func(source *os.File, memory []byte) error { _, err := source.Read(memory); return err }
+		playAll(t, scenario{"an mmap", func(t *testing.T, d dirs) {
+			testStalledReadIntoMapping(t, d, d.b, fill, mapBriefly)
+		}}, scenario{"a resize", func(t *testing.T, d dirs) {
+			testStalledReadIntoMapping(t, d, d.b, fill, func(target *os.File) error { return target.Truncate(5 * page) })
+		}}, scenario{"another mount's change", func(t *testing.T, d dirs) {
+			testStalledReadIntoMapping(t, d, d.b, fill, func(*os.File) error {
+				_ = os.Truncate(d.b+"/copy", 5*page) // A refusal would lose nothing.
+				return nil
+			})
+		}})
+	})
+}

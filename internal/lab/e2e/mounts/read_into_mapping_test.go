@@ -36,7 +36,7 @@ func TestAReadIntoAMappingSurvivesTheDropOfItsPages(t *testing.T) {
 			},
 		} {
 			scenarios = append(scenarios, scenario{call + " and " + cause, func(t *testing.T, d dirs) {
-				testStalledReadIntoMapping(t, d, fill, func(target *os.File) error { return drop(d, target) })
+				testStalledReadIntoMapping(t, d, d.a, fill, func(target *os.File) error { return drop(d, target) })
 			}})
 		}
 	}
@@ -47,11 +47,11 @@ func TestAReadIntoAMappingSurvivesTheDropOfItsPages(t *testing.T) {
 const skippedBytes = 7
 
 // The read's buffer begins in the second page of a mapped file. It goes on into memory at which the read stalls, with the file's pages pinned.
-func testStalledReadIntoMapping(t *testing.T, d dirs, fill func(source *os.File, memory []byte) error, drop func(target *os.File) error) {
+func testStalledReadIntoMapping(t *testing.T, d dirs, sources string, fill func(*os.File, []byte) error, drop func(target *os.File) error) {
 	const skipped, start = skippedBytes, 100
 	contents := random(4 * page)
-	write(t, d.a+"/source", contents)
-	source, target := open(t, d.a+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
+	write(t, sources+"/source", contents)
+	source, target := open(t, sources+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
 	_, err := source.Read(make([]byte, skipped))
 	check(t, errors.Join(err, target.Truncate(4*page)))
 	memory, err := unix.Mmap(-1, 0, 3*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
