@@ -40,7 +40,7 @@ A direct append is such a write too, since the kernel drops its pages first.
 
 No holder of the lock is answered between that look and the rise, or the next write could slip in. The look is made only once the lock has been with one call for 1 s.
 The kernel takes an append's offset a moment before it begins to ignore answers, so a thread that gets no processor for that whole second, just there, is still missed.
-That is [a limit](limits/bug-starved-append-covers-a-store.md).
+Its piece [then fails the stores that it has covered](fixed/bug-starved-append-covers-a-store.md).
 
 A mount that cannot reach itself can neither take the lock nor send that answer. A second reader (a model) lost a store there in 3 of 3 runs, so such a mount now makes every writer direct.
 One with a private copy stays within reach while any file is open.

@@ -1,6 +1,8 @@
 # Bytes that read() put into a shared mapping were lost if somebody ran ls -l
 
-**State** A limit.
+**State** Partly fixed.
+
+**Known issue** Lost data: Bytes that are read straight into a shared mapping can be lost, though `msync` succeeds, if the file is mapped again, resized or used by another mount during the read. That takes a read that the mount cannot see: an asynchronous one, one from another mount or with `O_DIRECT` from another file system, or one by a caller that it may not trace. Read into a buffer, and copy that.
 
 **Seen** 30,000 to 190,000 bytes of a 64 MiB copy were zeros, after `msync` had succeeded.
 
@@ -88,3 +90,16 @@ Nor can the case become a wait or an error. The mount sees the same requests as 
 and it would bring false zeros to ordinary reads. A resize drops every page whatever the handle, as `fuse_do_setattr` shows. So each choice needs a fact that FUSE does not give.
 
 A descriptor with `O_APPEND` is [always direct](../appends-past-the-pages.md), so an `mmap` through it drops the pages even if it was opened beside a mapping.
+
+## A further attempt
+
+A silent loss is no limit, so this is open again. `TestAnUnseenReadIntoAMappingSurvivesTheDropOfItsPages` is expected to fail. Its source lies on another mount, and an `mmap`, a resize and another mount's change each lose the bytes.
+
+| Rule | Verdict |
+|---|---|
+| Refuse writable shared mappings | [Built](../trials/refusing-shared-mappings.diff), by withholding `FUSE_DIRECT_IO_ALLOW_MMAP`. It is the one switch that FUSE has, and it refuses every shared mapping of a direct handle. Python's read-only `mmap` gave ENODEV, and SQLite in WAL mode could not make a table. Handles for reading could be cached again, with their false zeros, but SQLite would stay broken. |
+| A mapped file belongs to one mount, and others' writes wait and then fail | Not built. The test's first two cases have one mount only, so they would stay. The mount cannot see a mapping end, so the file would be taken until its last `O_RDWR` descriptor is closed, and mounts could no longer share it under a lock. |
+| Hold the drop's write-back until the page is unpinned | Nothing shows a page's pins. `/proc/vmstat` has only the machine's sum. |
+
+**Left to try** The mount could keep a reference of its own to each page that is written back, by splicing the request into a pipe on Linux 6.16 or later, and compare those pages again at the next `fsync` or `close`.
+It cannot tell which write-backs precede a drop, nor when a read has ended, so it would keep every page that was ever dirty. That needs a bound, and an error beyond it.

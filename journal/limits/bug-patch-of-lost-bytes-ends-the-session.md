@@ -1,6 +1,8 @@
 # A write that patches lost bytes costs its whole mount the session
 
-**State** A limit.
+**State** Partly fixed.
+
+**Known issue** Lost data: A write into data that has lost all its copies is accepted if it is mapped, or begins within 30 s of the loss. That mount's later changes then wait. Once the data is given up they fail with EIO, and its other files lose their unconfirmed writes. Truncate the files that `fsck` names before you write them again.
 
 **Kind** Lost data, which was not yet confirmed, and whose loss is reported.
 
@@ -50,3 +52,26 @@ The marked test has lost its mark, and `TestAPatchIsRefusedOnlyWhileItsBaseHasNo
 **The limit** A write into the middle of data that has lost all three copies gets EIO. But if the stores had not yet searched for 30 s when the mount began to write the file, or if it is a write through a mapping, it is accepted. That mount's later changes then wait. Unless a copy turns up, its session ends, at the latest 30 s after the data is given up, and other files lose their unconfirmed writes, with EIO. Delete or truncate the files that fsck names before writing them again.
 Bytes can always be lost after a write has returned, and P2 then forbids going on without the patch. `TestAnAcceptedPatchOfLostBytesFailsWithAllThatFollows` pins that.
 A first draft of that test expected the session to end by itself, and hung: while the patch goes to its base's own group, the client tries again until an operator gives the base up.
+
+## A further attempt: hold the base
+
+The rule was to accept a patch only once the client holds all of its base, so that it can always write the object whole. It was [built](../trials/holding-a-patchs-base.diff), for write-backs too.
+It passes `TestAPatchCostsNoOtherFileItsWritesJustAfterItsBaseIsLost`, which is expected to fail without it. These are two runs of each, alternating, on four busy cores with three stores:
+
+| | Now | Holding the base |
+|---|--:|--:|
+| 200 pages of 4 KiB, scattered over 200 MiB | 0.05 and 0.07 s | 0.83 and 0.59 s |
+| What the mount reads for those, and its memory | 0.8 MiB, 53 MiB | 201 MiB, 255 MiB |
+| What it reads for 200 lines by `>>` to a log of 900 kB | 0.7 MiB | 174 MiB |
+| Overwriting 200 MiB in place | 0.41 and 0.55 s | 0.84 and 1.34 s |
+| One line to a log while the stores pause for 5 s | 2 and 4 ms | 5.0 s |
+
+It was not kept, since it trades this bug for likelier ones, and is not yet whole:
+
+- In every outage of the stores, a `write` to a log or a database waits with its inode locked. So does a write-back, and with it a killed program's exit. `TestAWriteWaitsWhileStrangersHaveItsStoresAddresses` hangs, as in the first attempt.
+- Its memory has no bound. The bases would have to count in the backlog, where a page of 4 KiB would then take 1 MiB.
+- A patch of a full object that is not yet committed has no base to fetch. The client would have to keep every object until its commit.
+
+The loss needs all three copies to be gone, is reported, and takes only writes that were not confirmed.
+
+**Left to try** Ask about a base only while every member of its group has lately restarted. That would cost a healthy cluster nothing, and shrink the 30 s to the age of the client's map. It would not end the bug.
