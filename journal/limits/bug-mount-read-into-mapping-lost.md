@@ -2,7 +2,7 @@
 
 **State** Partly fixed.
 
-**Known issue** Lost data: Bytes that are read straight into a shared mapping can be lost, though `msync` succeeds, if the file is mapped again, resized or used by another mount during the read. That takes a read that the mount cannot see: an asynchronous one, one from another mount or with `O_DIRECT` from another file system, or one by a caller that it may not trace. Read into a buffer, and copy that.
+**Known issue** Lost data, by an unusual program: Bytes that are read straight into a shared mapping can be lost, though `msync` succeeds, if the file is mapped again, resized or used by another mount during the read. That takes a read that the mount cannot see: an asynchronous one, one from another mount or with `O_DIRECT` from another file system, or one by a caller that it may not trace. Read into a buffer, and copy that.
 
 **Seen** 30,000 to 190,000 bytes of a 64 MiB copy were zeros, after `msync` had succeeded.
 
@@ -11,7 +11,7 @@
 **Fix** While a file is mappable, the kernel is told no new mtime. Callers of `stat` still get it.
 
 The kernel also drops all pages at each `mmap` of a direct handle, and the mount must drop them when another client has changed the file. FUSE tells of neither the `mmap` nor where a read
-goes, so the mount can neither prevent that loss nor see it. Cached handles would avoid the first, at the price of [zeros](bug-check-read-beside-overwrite-gives-zeros.md) and of cut writes.
+goes, so the mount can neither prevent that loss nor see it. Cached handles would avoid the first, at the price of [zeros](../bug-check-read-beside-overwrite-gives-zeros.md) and of cut writes.
 **Direct reads have widened this**: it took an `O_RDWR` descriptor for the source, and now any will do. They widened it to the `mmap` of any reader too. That is undone for
 descriptors that are opened for reading once the mapping is in use: those are cached.
 
@@ -24,7 +24,7 @@ so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a ca
 
 **Test** `TestRacesWithTheKernelsCache` ("a read into a mapping stays beside a stat") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 
-**Cost** Those cached readers can get [zeros](bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
+**Cost** Those cached readers can get [zeros](../bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". A reader's `mmap` lost 4 MB of a 64 MiB copy, and now loses nothing ("and beside a reader's mmap" in `TestRacesWithTheKernelsCache`). A writer's still does.
 Two cures for the rest were rejected untried. A cached source brings the zeros back, since nothing tells at the open where its reads will go. Finding the destination in procfs and writing the bytes there costs two looks for each read, and a wrong guess would damage a file.
