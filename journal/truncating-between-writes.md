@@ -33,4 +33,4 @@ In the library, a truncation through another handle now waits for a write with `
 
 ## What is left
 
-A write that has been [cut after 15 s](limits/bug-mount-write-cut-in-half.md), because another client wanted its file, no longer keeps anybody out.
+A write that has been [cut after 15 s](bug-mount-write-cut-in-half.md), because another client wanted its file, no longer keeps anybody out.
