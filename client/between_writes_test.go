@@ -53,7 +53,7 @@ func TestNoTruncationFallsBetweenThePiecesOfAWrite(t *testing.T) {
 					piece.Call, piece.Data = call, noise(1, 1000)
 					w.ok(second(f.Write(w.ctx, piece)))
 					emptied := background(func() error { return empty(w) })
-					time.Sleep(time.Minute) // Longer than a cut or a recall would wait.
+					time.Sleep(20 * time.Second) // Longer than a cut or a recall would wait.
 					piece.Offset = 1000
 					w.ok(second(f.Write(w.ctx, piece)))
 					call.over.Store(call.asked.Load())
@@ -74,7 +74,7 @@ func TestABusyWriterDoesNotStarveATruncation(t *testing.T) {
 		f, first, next := w.open(w.a, "f", create), &markedRun{}, &markedRun{}
 		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("first"), More: true, Call: first})))
 		emptied := background(func() error { return second(w.a.FS().Open(w.ctx, "f", os.O_WRONLY|os.O_TRUNC, 0)) })
-		time.Sleep(time.Millisecond * 10)
+		time.Sleep(10 * time.Millisecond)
 		first.over.Store(true)
 		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("2"), More: true, Call: next})))
 		w.within(time.Second, func() { w.ok(emptied()) })

@@ -1,10 +1,14 @@
 package mount
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
@@ -13,15 +17,15 @@ import (
 
 // A descriptor with O_PATH, or of a FIFO, keeps a node without a handle. Calls through it have no lookup, so the poll must renew that
 // node's owner too (poll.go). The mount hears of neither the open nor the close, and the kernel may not forget the node for days.
-// So procfs has to tell which are kept. The process that may have opened one is looked at before the next poll, and all are now and then,
-// for descriptors that have been passed on or closed. journal/polling-kept-nodes.md has the other options.
+// So procfs has to tell which are kept. The process that may have opened one is looked at before the next poll, and now and then for as long as it has any.
+// A census of all processes finds the descriptors that have been passed on. journal/polling-kept-nodes.md has the other options.
 
 const (
-	// maxOpeners bounds the processes that wait for a look. Any more are left to the census.
+	// maxOpeners bounds the threads that wait for a look. Any more are left to the census.
 	maxOpeners = 256
-	// A census of all processes is followed by a rest of censusRestFactor times its length, and of at least minCensusRest.
-	censusRestFactor = 100
-	minCensusRest    = 2 * time.Second
+	// A search is followed by a rest of searchRestFactor times its length, within the two bounds.
+	searchRestFactor             = 100
+	minSearchRest, maxSearchRest = time.Second, 30 * time.Second
 )
 
 // keptNodes has the live nodes that descriptors keep without a handle. The zero value is ready.
@@ -34,7 +38,7 @@ type keptNodes struct {
 }
 
 // noteIfKept precedes an answer that may end the path of an open.
-func (r *request) noteIfKept(attr client.Attr) {
+func (r *request) noteIfKept(n *node, attr client.Attr) {
 	k, thread := &r.kept, r.caller.Pid
 	if attr.Node.ReadOnly() || thread == 0 {
 		return
@@ -43,6 +47,7 @@ func (r *request) noteIfKept(attr client.Attr) {
 	} else if !r.mayOpenPath() || isOwnThread(thread) {
 		return
 	}
+	n.mayBeKept.Store(true)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.openers == nil {
@@ -77,20 +82,25 @@ func (k *keptNodes) all() []*node {
 
 // watchKeptNodes ends with the mount. One that has taken another's place begins with a census.
 func (f *fileSystem) watchKeptNodes() {
-	inherited := f.liveNodes(func(n *node) bool { return n.ID != client.Root })
-	for _, n := range inherited {
+	w := keptWatch{held: map[uint32][]uint64{}}
+	for _, n := range f.table.Select(func(n *node) bool { return !n.ID.ReadOnly() && n != f.self.dir }) {
+		n.mayBeKept.Store(true)
+		w.wantsCensus = w.wantsCensus || n.Number != fuse.FUSE_ROOT_ID
 		if f.table.LastAttr(n).Mode&syscall.S_IFMT == syscall.S_IFIFO {
 			f.kept.hasFIFOs.Store(true)
 		}
 	}
-	w := keptWatch{found: map[uint64]bool{}, wantsCensus: len(inherited) > 0}
 	for wire.Sleep(f.ctx, openPoll/2) == nil {
-		if !w.look(f.kept.takeOpeners(), caller.Census{Device: f.kernel.Number(), FIFOs: f.kept.hasFIFOs.Load()}) {
+		var openers []uint32
+		for thread := range f.kept.takeOpeners() {
+			openers = append(openers, caller.Process(thread))
+		}
+		if !w.look(openers, caller.Unopened{Device: f.kernel.Number(), FIFOs: f.kept.hasFIFOs.Load()}.Of) {
 			continue
 		}
 		var nodes []*node
-		if len(w.found)+len(w.foundBefore) > 0 {
-			nodes = f.liveNodes(func(n *node) bool { return w.found[inodeNumber(n.ID)] || w.foundBefore[inodeNumber(n.ID)] })
+		if held := w.inodes(); len(held) > 0 {
+			nodes = f.table.Select(func(n *node) bool { return n.mayBeKept.Load() && held[inodeNumber(n.ID)] })
 		}
 		f.kept.mu.Lock()
 		f.kept.nodes = nodes
@@ -98,36 +108,60 @@ func (f *fileSystem) watchKeptNodes() {
 	}
 }
 
-// liveNodes returns those that pass a test, and are not made up.
-func (f *fileSystem) liveNodes(passes func(*node) bool) []*node {
-	return f.table.Select(func(n *node) bool { return !n.ID.ReadOnly() && n != f.self.dir && passes(n) })
-}
-
 // keptWatch is the state of watchKeptNodes.
 type keptWatch struct {
-	// These have inode numbers, since the latest census began and from the one before. A census can miss a
-	// descriptor that changes hands meanwhile, so it takes two to drop a node.
-	found, foundBefore map[uint64]bool
+	held        map[uint32][]uint64 // The inode numbers, by the processes that have any.
+	earlier     []uint32            // The openers of the last look, whose opens may not have returned by then.
+	wantsCensus bool                // A descriptor may have been passed on.
 
-	earlier     map[uint32]bool // The openers of the last look, whose opens may not have returned by then.
-	wantsCensus bool
-	restsUntil  time.Time
+	review, census pace // Of the holders, and of all processes.
 }
 
-// look reports false if it has had nothing to do.
-func (w *keptWatch) look(openers map[uint32]bool, census caller.Census) (hasLooked bool) {
-	if began := time.Now(); w.wantsCensus && began.After(w.restsUntil) {
-		w.found, w.foundBefore = map[uint64]bool{}, w.found
-		census.AddAll(w.found)
-		w.restsUntil = time.Now().Add(max(censusRestFactor*time.Since(began), minCensusRest))
-		hasLooked, w.wantsCensus = true, len(w.found)+len(w.foundBefore) > 0
-	}
-	for _, threads := range []map[uint32]bool{w.earlier, openers} {
-		for thread := range threads {
-			census.Add(w.found, thread)
-			hasLooked, w.wantsCensus = true, true
+// look takes the processes that may have opened something, and a way to see what one holds. It reports whether the nodes may be others now.
+func (w *keptWatch) look(openers []uint32, heldBy func(process uint32) []uint64) (hasNews bool) {
+	visit := func(processes []uint32) {
+		for _, process := range processes {
+			inodes := heldBy(process)
+			if !slices.Equal(inodes, w.held[process]) {
+				hasNews, w.wantsCensus = true, true
+			}
+			if w.held[process] = inodes; len(inodes) == 0 {
+				delete(w.held, process)
+			}
 		}
 	}
+	w.review.run(func() { visit(slices.Collect(maps.Keys(w.held))) })
+	if w.wantsCensus {
+		w.census.run(func() {
+			w.wantsCensus = false
+			visit(caller.OtherProcesses())
+		})
+	}
+	if recent := slices.Concat(w.earlier, openers); len(recent) > 0 {
+		slices.Sort(recent)
+		visit(slices.Compact(recent))
+		hasNews, w.wantsCensus = true, true
+	}
 	w.earlier = openers
-	return hasLooked
+	return hasNews
+}
+
+func (w *keptWatch) inodes() map[uint64]bool {
+	all := map[uint64]bool{}
+	for _, inodes := range w.held {
+		for _, inode := range inodes {
+			all[inode] = true
+		}
+	}
+	return all
+}
+
+// pace keeps a search of procfs to a small share of the time. The zero value is due.
+type pace struct{ restsUntil time.Time }
+
+func (p *pace) run(search func()) {
+	if began := time.Now(); began.After(p.restsUntil) {
+		search()
+		p.restsUntil = time.Now().Add(min(max(searchRestFactor*time.Since(began), minSearchRest), maxSearchRest))
+	}
 }

@@ -1,43 +1,42 @@
 package mount
 
 import (
-	"os/exec"
+	"os"
 	"testing"
-	"time"
-
-	"golang.org/x/sys/unix"
-
-	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
-func TestTheWatchOfKeptNodesComesToRest(t *testing.T) {
-	fifo := t.TempDir() + "/fifo"
-	var stat unix.Stat_t
-	if err := unix.Mkfifo(fifo, 0o600); err != nil || unix.Stat(fifo, &stat) != nil {
-		t.Fatal("no FIFO:", err)
+func TestTheWatchOfKeptNodesFollowsADescriptorAndComesToRest(t *testing.T) {
+	const opener, inode = 1 << 30, 7
+	heir := uint32(os.Getppid()) // A census finds only processes that exist.
+	w, holder, visits := keptWatch{held: map[uint32][]uint64{}}, uint32(opener), 0
+	look := func(openers ...uint32) (isHeld bool) {
+		w.review, w.census, visits = pace{}, pace{}, 0
+		w.look(openers, func(process uint32) []uint64 {
+			if visits++; process == holder {
+				return []uint64{inode}
+			}
+			return nil
+		})
+		return w.inodes()[inode]
 	}
-	holder := exec.CommandContext(t.Context(), "sh", "-c", `exec 3<>"$0"; echo; exec sleep 600`, fifo)
-	ready, _ := holder.StdoutPipe()
-	if err := holder.Start(); err != nil {
-		t.Fatal(err)
-	} else if _, err := ready.Read(make([]byte, 1)); err != nil {
-		t.Fatal(err)
+	settle := func() {
+		for range 3 {
+			look()
+		}
 	}
-	w, census := keptWatch{found: map[uint64]bool{}}, caller.Census{Device: stat.Dev, FIFOs: true}
-	if w.look(map[uint32]bool{uint32(holder.Process.Pid): true}, census); !w.found[stat.Ino] {
+	if !look(opener) {
 		t.Fatal("the opener's descriptor has not been found")
 	}
-	_ = holder.Process.Kill()
-	_ = holder.Wait() // It was killed.
-	for range 2 {
-		w.restsUntil = time.Time{}
-		w.look(nil, census)
+	if settle(); !look() || visits != 1 {
+		t.Errorf("one holder takes %d visits", visits)
 	}
-	if w.found[stat.Ino] || w.foundBefore[stat.Ino] {
-		t.Error("a closed descriptor still counts after two censuses")
+	if holder = heir; !look() {
+		t.Error("a descriptor that was passed on has not been found")
 	}
-	w = keptWatch{wantsCensus: true}
-	if w.look(nil, caller.Census{Device: ^uint64(0)}); w.wantsCensus {
-		t.Error("another census is due, though nothing is kept")
+	if holder = 0; look() {
+		t.Error("a closed descriptor still counts")
+	}
+	if settle(); look() || visits != 0 {
+		t.Errorf("nothing is held, and a look takes %d visits", visits)
 	}
 }

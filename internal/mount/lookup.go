@@ -61,7 +61,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if err == nil {
 		r.noteFound(out)
 		r.passOrHold(attr, out)
-		r.noteIfKept(attr)
+		r.noteIfKept(r.table.Node(out.NodeId), attr)
 	}
 	if !isGone(err) || r.lostPin(err) {
 		return r.status(err)

@@ -40,6 +40,7 @@ type node struct {
 	task atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
 
 	permissions heldPermissions
+	mayBeKept   atomic.Bool // By a descriptor without a handle (kept_nodes.go).
 
 	acl         aclState
 	mapped      mapped.File

@@ -10,6 +10,6 @@
 
 **Fix** The mount [finds such descriptors in procfs](../polling-kept-nodes.md), and polls their nodes too.
 
-**Cost** One glance at a shard each half second while one is held, and at most 1% of a core for the search.
+**Cost** One glance at a shard each half second while one is held, and about 1% of a core while such descriptors keep being opened.
 
 **Test** `TestANewOwnerCanChmodThroughADescriptorWithoutAHandle`, also across a remount, and `TestAnInheritedFIFOGetsItsNewOwner`. Both fail without the fix.
