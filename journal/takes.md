@@ -38,7 +38,7 @@ A stamp takes 25 bytes and the host's name, or 48 with a take. An acceptance tak
 - **The stamp has the step.** Without it, a requeued render could put the noisy beauty back between the denoiser's write and its acceptance. The price is that a step which only renames or checks cannot accept.
 - **A step may read only its take's files.** A denoiser that found another take's frame, or a hand-copied one, would have passed that off as its own. The mount sees the stamp at the open, and fails the task.
   At first we exempted the first step, since a renderer may look into an old frame before it overwrites that. It now [cannot open one](fixed/bug-task-passes-off-an-older-takes-frame.md).
-- **A task vouches only for what it wrote, or found at its start.** Otherwise it accepted the whole checkpoint of a duplicate that was killed a moment later. Two runs that write one file in turns spoil it too.
+- **A task vouches only for what it wrote, or found at its start.** Otherwise it accepted the whole checkpoint of a duplicate that was killed a moment later. Two runs that write one file in turns spoil it too, also if one [only empties it](fixed/bug-core2-take-accepts-a-frame-emptied-under-its-writer.md), or [overwrites a part](fixed/bug-core2-take-accepts-a-png-spliced-from-two-runs.md).
 - **The acceptance has a digest of the picture's shape.** So `take status` compares the frames without reading any.
 - **The mount decides whether a refused path exists.** The prototype looked afterwards at the eight paths that `pin` prints, so a search through nine absent ones hid the texture. And the writes must be stamped
   from the refusal on, or a retry that skips frames accepts them.

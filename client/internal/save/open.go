@@ -29,6 +29,7 @@ func (c *Committer) Create(ctx context.Context, by Caller, request *pb.Make, dir
 		f = c.newFile(by, n, openFlags(flags))
 		f.waited = time.Since(began)
 		f.created, n.unfinished = true, request.Lease
+		by.origin().takeTask().noteSizeLocked(n, 0)
 		if op.entry.Orphaned() {
 			f.dropLocked()
 		}

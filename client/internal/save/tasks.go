@@ -21,6 +21,8 @@ type Task struct {
 	Take TakeTask // It goes into the stamps of its changes, and is set before the first.
 
 	failed, barred, ended, spoilt atomic.Bool
+
+	sizes map[uint64]uint64 // At which it has left the files that it has made or edited for a take, by inode. Committer.mu guards it.
 }
 
 // Spoil says that the task has missed an input, so that its take does not answer for what it writes from now on.
