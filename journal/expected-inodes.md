@@ -30,7 +30,10 @@ On a refusal the kernel gets ESTALE and starts the call again, which it does onl
 |---|---|
 | Always fail | Right, but three mounts that keep saving one file by rename would fail all the time. Before, none did. |
 | Go by the name | The old bugs. |
-| **Fail if the kernel holds a directory. Otherwise accept any file.** | Chosen. What the kernel does to the wrong file's node ends with the next lookup, but for one false inotify event. A directory's mark of death never ends. |
+| Give the second walk a node that nobody else uses, for the kernel to mark as dead | It ends the error, but a lookup does not say whether it is of a last name. Given to any other, such a node unmounts volumes in silence. Not built. |
+| **Fail if the kernel would move a directory, or kill one that lives on. Otherwise go by the name.** | Chosen. What the kernel does to the wrong file's node ends with the next lookup, but for one false inotify event. A directory's mark of death never ends. |
+
+We first failed for any directory. But machines that make and remove one scratch directory in turn meet two races often, and the directory that the kernel holds has then been removed anyway.
 
 A task of a take always names the very file that it moves between directories, since it answers for that one.
 A thread that the mount has forgotten, after a remount or among 4,096 others, starts its call again.
@@ -61,5 +64,5 @@ Its first form found no wrong `..`: later moves had a guide put the directory ri
 
 - **A revalidation that crosses this mount's own rename of the directory.** The kernel asks for the old name, hears that it has gone, and drops the dentry that the rename is about to move, with all that is mounted below it.
   Only ENOMEM and EINTR keep a dentry, and both reach the program. The old node would keep it too, but the request does not say whether it is a revalidation, and given to a fresh lookup that node would undo the rename in the kernel.
-  Giving it only until the rename is answered would narrow the race, not end it, and would show a name that other mounts know to have gone. This is from reading. Another mount's rename has always had the same effect.
+  Giving it only until the rename is answered would narrow the race, not end it, and would show a name that other mounts know to have gone. This is from reading only: 4,400 renames beside up to eight such programs unmounted nothing on Linux 7.3, and we do not know why. Another mount's rename does unmount all below the directory, at the next use of the old name.
 - The deletion of a snapshot by `rmdir` still goes by its name.

@@ -1783,3 +1783,13 @@ That went with the code that made them up, since no such mount is admitted.
 | `TestAJobLeavesNoProcessMountOrFile` | A failed job's files are now kept, so the test discards them first, as the runner does after an interrupt. |
 | `TestBugsGoWhereTheirStatesSay` | It expects the README's new form, with limits and hangs. |
 | `TestMarksAndJournalNameTheSameBugs` | A limit that is a known issue needs a marked test too, or a line among the untested. |
+
+## A raced change of a directory may give ESTALE
+
+"Random calls that race" in `TestMounts` allowed no ESTALE. It failed once [a change had to find the directory that the kernel holds](expected-inodes.md): an exchange lost two races in one call.
+The old answer was success, at the price of a dead working directory or a wrong `..`, which the test did not look at. The kernel starts a call again only once, so one of the two has to give.
+The test is now **slightly looser**: it allows ESTALE from an `rmdir` or a move of a directory, if another call that changes a directory's name was under way at the same time. No limit, timing, workload or seed has changed.
+`TestRandomRacesOfNamesAndWrites` checks what the error protects, and two more tests refuse it for files, and for directories that are only made and removed.
+
+The unit tests of the mount's former guesses went with those. `TestAChangeGoesByWhatItsOwnThreadWasTold` replaces `TestOnlyWhatAThreadWasToldItselfCountsAsJudgedByTheKernel`.
+The two tests in `inodes/dead_test.go` keep their stories and demands, and now name the removed node. Only the check that a forgotten node leaves no list of former names has gone, with that list.

@@ -25,6 +25,7 @@ type firstPath struct {
 	entered                  passage // The origin, as the second path has found it.
 	retraced                 int     // How many of the steps.
 	isVoid                   bool    // The kernel has been told something untrue, and has yet to start again.
+	isRefused                bool    // Its latest lookup has had ESTALE for that.
 }
 
 type pathStep struct {
@@ -43,7 +44,9 @@ func passageOf(attr client.Attr) passage {
 	return passage{attr.Node, attr.Mode, attr.UID, attr.GID, attr.ACL}
 }
 
-func (p *firstPath) stop() { p.isRecording, p.isRetracing, p.isVoid = false, false, false }
+func (p *firstPath) stop() {
+	p.isRecording, p.isRetracing, p.isVoid, p.isRefused = false, false, false, false
+}
 
 // end returns the directory that the steps lead to.
 func (p *firstPath) end() client.Node {
@@ -99,7 +102,7 @@ func (r *request) lookUpStep(ctx context.Context, at client.Place) (client.Attr,
 	}
 	// What is found must be told, or the kernel would unmount all that is on it or below it. A check of permissions
 	// precedes every use of it. The mark lasts until that check, since the kernel repeats a lookup that has failed.
-	if w.first.isVoid && isGone(err) {
+	if w.first.isRefused = w.first.isVoid && isGone(err); w.first.isRefused {
 		return client.Attr{}, errWalkAgain
 	}
 	return attr, err
@@ -115,7 +118,7 @@ func (r *request) hasJumpedFromUntrueStep() bool {
 		return false
 	}
 	switch call := w.watch.SystemCall(r.caller.Pid); { // The count can grow within a call.
-	case call != w.told.call && (call != caller.Unknown || !w.first.isVoid):
+	case w.first.isRefused, call != w.told.call && (call != caller.Unknown || !w.first.isVoid):
 		w.first.stop()
 		return false
 	case !w.first.isVoid && r.confirmRetraced(w):
