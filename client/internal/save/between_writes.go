@@ -29,7 +29,7 @@ func (a *admission) betweenWrites(ctx context.Context) (met bool, err error) {
 		}
 		return false, conn.Interrupted(ctx)
 	}
-	return true, nil
+	return n.lease.state == held, nil // The end of a write may have given up a lease that was recalled.
 }
 
 // leaveGap follows the admission of a truncation or a punch, whatever its result.

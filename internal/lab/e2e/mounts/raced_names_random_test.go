@@ -65,11 +65,24 @@ func TestRandomRacesOfNamesAndWrites(t *testing.T) {
 func (r *raceRound) shot(mount int) string { return r.cluster.MountPath(mount) + r.top + shotsWay }
 
 // soon delays a call by a few milliseconds.
-func (r *raceRound) soon(call func() error) func() error {
+func (r *raceRound) soon(what string, call func() error) func() error {
 	delay := time.Duration(r.random.Int64N(int64(8 * time.Millisecond)))
-	return func() error {
+	return named(what, func() error {
 		time.Sleep(delay)
 		return call()
+	})
+}
+
+func (r *raceRound) loop(what string, call func() error) {
+	r.loops = append(r.loops, named(what, call))
+}
+
+func named(what string, call func() error) func() error {
+	return func() error {
+		if err := call(); err != nil {
+			return fmt.Errorf("%s: %w", what, err)
+		}
+		return nil
 	}
 }
 
@@ -95,7 +108,7 @@ func (r *raceRound) prepare() {
 	}
 	r.addTruncation(r.random.IntN(2))
 	snapshot := r.shot(r.random.IntN(2)) + "/.snap/review"
-	r.unhindered = append(r.unhindered, r.soon(func() error { return unix.Mkdir(snapshot, 0o755) }))
+	r.unhindered = append(r.unhindered, r.soon("a snapshot", func() error { return unix.Mkdir(snapshot, 0o755) }))
 	if r.random.IntN(3) == 0 { // They slow all else down.
 		r.loops = append(r.loops, chmods(r.cluster.MountPath(r.random.IntN(2))+r.top, shotsWay)...)
 	}
@@ -111,11 +124,11 @@ func (r *raceRound) addMoves(mount int, onlySwaps bool) {
 	r.workingDirs = append(r.workingDirs, dir)
 	for i := range 6 { // They keep it locked, which holds a change between its lookups and its request.
 		name, fd := fmt.Sprint("frame", mount, i), int(dir.Fd())
-		r.loops = append(r.loops, func() error { return errors.Join(unix.Mknodat(fd, name, 0o644, 0), unix.Unlinkat(fd, name, 0)) })
+		r.loop("a save in the working directory", func() error { return errors.Join(unix.Mknodat(fd, name, 0o644, 0), unix.Unlinkat(fd, name, 0)) })
 	}
-	r.loops = append(r.loops, func() error { return allow(unix.Access(shot+slots[0], unix.F_OK), syscall.ENOENT) })
+	r.loop("a look", func() error { return allow(unix.Access(shot+slots[0], unix.F_OK), syscall.ENOENT) })
 	if onlySwaps {
-		r.unhindered = append(r.unhindered, r.soon(func() error { return allow(exchange(shot+slots[0], shot+slots[1]), raceErrors...) }))
+		r.unhindered = append(r.unhindered, r.soon("a swap", func() error { return allow(exchange(shot+slots[0], shot+slots[1]), raceErrors...) }))
 		return
 	}
 	for range 1 + r.random.IntN(4)/3 {
@@ -126,10 +139,12 @@ func (r *raceRound) addMoves(mount int, onlySwaps bool) {
 			func() error { return unix.Rename(one, shot+slots[3]) },
 			func() error { return unix.Rename(other, one) },
 			func() error { return unix.Rmdir(one) },
-			func() error { return errors.Join(allow(unix.Rename(one, shot+slots[3]), raceErrors...), unix.Mkdir(one, 0o755)) },
+			func() error {
+				return errors.Join(allow(unix.Rename(one, shot+slots[3]), raceErrors...), unix.Mkdir(one, 0o755))
+			},
 		}
 		change := changes[r.random.IntN(len(changes))]
-		r.unhindered = append(r.unhindered, r.soon(func() error { return allow(change(), raceErrors...) }))
+		r.unhindered = append(r.unhindered, r.soon("a move", func() error { return allow(change(), raceErrors...) }))
 	}
 }
 
@@ -140,19 +155,21 @@ var raceErrors = []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMP
 func (r *raceRound) addSaves(mount int) {
 	shot := r.shot(mount)
 	temporary := fmt.Sprint(shot, "/status.", mount)
-	r.loops = append(r.loops, func() error { return errors.Join(unix.Mknod(temporary, 0o644, 0), unix.Rename(temporary, shot+"/status")) })
+	r.loop("a save by rename", func() error {
+		return errors.Join(unix.Mknod(temporary, 0o644, 0), unix.Rename(temporary, shot+"/status"))
+	})
 }
 
 // addReplacement makes a file, which is then written and at about the same moment replaced or removed.
 func (r *raceRound) addReplacement(plate string) {
 	check(r.t, errors.Join(os.Mkdir(path.Dir(plate), 0o755), unix.Mknod(plate, 0o644, 0), unix.Mknod(plate+".new", 0o644, 0)))
 	file := open(r.t, plate, os.O_WRONLY)
-	write := r.soon(func() error { _, err := file.WriteString("x"); return err })
-	r.calls = append(r.calls, r.soon(write)) // A write needs no walk, so it starts later.
+	write := r.soon("a write", func() error { _, err := file.WriteString("x"); return err })
+	r.calls = append(r.calls, r.soon("a late start", write)) // A write needs no walk, so it starts later.
 	if r.random.IntN(2) == 0 {
-		r.unhindered = append(r.unhindered, r.soon(func() error { return unix.Unlink(plate) }))
+		r.unhindered = append(r.unhindered, r.soon("a removal", func() error { return unix.Unlink(plate) }))
 	} else {
-		r.unhindered = append(r.unhindered, r.soon(func() error { return unix.Rename(plate+".new", plate) }))
+		r.unhindered = append(r.unhindered, r.soon("a replacement", func() error { return unix.Rename(plate+".new", plate) }))
 	}
 }
 
@@ -160,7 +177,7 @@ func (r *raceRound) addReplacement(plate string) {
 func (r *raceRound) addWrites(mount int) {
 	log, record := r.shot(mount)+"/logs/log", strings.Repeat("ab"[mount:mount+1], recordSize)
 	for _, file := range []*os.File{open(r.t, log, os.O_WRONLY|os.O_APPEND), open(r.t, r.shot(mount)+"/frame", os.O_WRONLY)} {
-		r.calls = append(r.calls, r.soon(func() error {
+		r.calls = append(r.calls, r.soon("a record", func() error {
 			_, err := file.WriteString(record)
 			return errors.Join(err, file.Close())
 		}))
@@ -168,9 +185,9 @@ func (r *raceRound) addWrites(mount int) {
 	if mount != 0 {
 		return
 	}
-	r.loops = append(r.loops, func() error { return errors.Join(unix.Rename(log, log+".1"), unix.Rename(log+".1", log)) })
+	r.loop("a rotation", func() error { return errors.Join(unix.Rename(log, log+".1"), unix.Rename(log+".1", log)) })
 	for _, name := range []string{log, log + ".1"} {
-		r.loops = append(r.loops, func() error { return allow(openAndClose(unix.AT_FDCWD, name, os.O_RDONLY), syscall.ENOENT) })
+		r.loop("a view", func() error { return allow(openAndClose(unix.AT_FDCWD, name, os.O_RDONLY), syscall.ENOENT) })
 	}
 }
 
@@ -183,7 +200,7 @@ func (r *raceRound) addTruncation(mount int) {
 		func() error { time.Sleep(300 * time.Millisecond); return os.Truncate(frame, 0) }, // By then a write may count as waiting.
 		func() error { return openAndClose(unix.AT_FDCWD, frame, os.O_WRONLY|os.O_TRUNC) },
 	}
-	r.calls = append(r.calls, r.soon(routes[r.random.IntN(len(routes))]))
+	r.calls = append(r.calls, r.soon("a truncation", routes[r.random.IntN(len(routes))]))
 }
 
 func (r *raceRound) play(pauses bool) {
