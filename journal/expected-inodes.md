@@ -35,7 +35,7 @@ On a refusal the kernel gets ESTALE and starts the call again, which it does onl
 
 We first failed for any directory. But machines that make and remove one scratch directory in turn meet two races often, and the directory that the kernel holds has then been removed anyway.
 
-A task of a take always names the very file that it moves between directories, since it answers for that one.
+A task of a take always names the very file that it moves, since it answers for that one.
 A thread that the mount has forgotten, after a remount or among 4,096 others, starts its call again.
 
 This replaced two guesses: the last thread to be told of each name, which served the sticky bit, and every directory's list of former names, from which the mount worked out which nodes might be dead.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -52,7 +53,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	if err := r.mayLink(); err != nil {
 		return r.status(err)
 	}
-	if err := r.noteTakenOut(r.node, at.Dir); err != nil {
+	if err := cmp.Or(r.checkRework(r.node, at), r.noteTakenOut(r.node, at.Dir)); err != nil {
 		return r.status(err)
 	}
 	attr, err := f.client.Link(r.ctx, r.node.ID, at.ByID())
@@ -140,7 +141,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if flags == 0 && f.wouldKillItself(from, to) || r.waitsUnlocked || !from.isKnown || !to.isKnown {
 		return r.stale()
 	}
-	expectedSource, expectedTarget := r.expectedMover(from), r.expectedMover(to)
+	if err := r.checkRework(from.node, to.place); err != nil {
+		return r.status(err)
+	}
 	if to.Dir != from.Dir {
 		r.noteChangeOf(to.Dir)
 		err := r.noteTakenOut(from.node, to.Dir)
@@ -150,17 +153,14 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		if err != nil {
 			return r.status(err)
 		}
-		if r.origin != nil && r.tasks.stepAmong(r.origin.Tasks) != nil { // It answers for the very files that it takes out.
-			expectedSource, expectedTarget = from.exactly(), to.exactly()
-		}
 	}
 	r.beganWithLookupOf(from.place)
 	rename := func(ctx context.Context) error {
 		onto := func(expected *client.Expected) error {
-			return f.client.RenameIf(ctx, from.ByID(), to.ByID(), flags, expectedSource, expected)
+			return f.client.RenameIf(ctx, from.ByID(), to.ByID(), flags, r.expectedMover(from), expected)
 		}
 		if flags == client.Exchange {
-			return onto(expectedTarget)
+			return onto(r.expectedMover(to))
 		}
 		return r.displacing(to, onto)
 	}

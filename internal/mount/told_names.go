@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -96,9 +97,11 @@ func (f *fileSystem) dentryOf(o operand) *dentry {
 // A call that has no try left would fail at a second race, and many machines may keep saving one file by rename. So
 // it then accepts what can do the kernel no lasting harm. Its mistake about a file ends with the next lookup.
 
-// expectedMover returns what the shard must find under a name whose owner gets another. Only a directory needs a permission for that.
+// expectedMover returns what the shard must find under a name whose owner gets another. Only a directory needs a permission for that,
+// but a task of a take answers for the very file that it moves.
 func (r *request) expectedMover(o operand) *client.Expected {
-	if r.isLastTry && o.node != nil && !o.node.ID.IsDir() {
+	isTakes := r.origin != nil && slices.ContainsFunc(r.origin.Tasks, func(t *client.Task) bool { return t.Take.Take != 0 })
+	if r.isLastTry && o.node != nil && !o.node.ID.IsDir() && !isTakes {
 		return &client.Expected{AnyFile: true}
 	}
 	return o.exactly()

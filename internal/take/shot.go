@@ -28,6 +28,8 @@ const (
 	Declarations = frames.TakesDir
 	// maxDeclaration bounds what is read of one.
 	maxDeclaration = 4 << 20
+	// maxText bounds what is read of any file in Declarations.
+	maxText = 256 << 20
 )
 
 // ErrNoTake means that a shot has none of some name.
@@ -36,8 +38,9 @@ var ErrNoTake = errors.New("the shot has no such take")
 // Shot is an open directory that may have takes, live or in a snapshot. It stays the same one if another takes its path.
 type Shot struct {
 	Reader
-	path string // Absolute, and without symbolic links.
-	dir  *os.File
+	path  string // Absolute, and without symbolic links.
+	dir   *os.File
+	found Takes // The latest result of Find.
 }
 
 // Open returns a Shot that must be closed.
@@ -76,7 +79,7 @@ func (s *Shot) In(snapshot client.Snapshot) (*Shot, error) {
 func (s *Shot) Close() { s.dir.Close() }
 
 // self is a path that leads to the shot for as long as it is open.
-func (s *Shot) self() string { return fmt.Sprint("/proc/self/fd/", s.dir.Fd()) }
+func (s *Shot) self() string { return pathTo(s.dir) }
 
 // open follows no symbolic link and enters no other mount, since the shot's snapshots would not hold what lies there.
 func (s *Shot) open(way string, flags int) (*os.File, error) {
@@ -111,9 +114,12 @@ func isAbsent(err error) bool {
 type Takes []*Take
 
 // Takes fails if any declaration cannot be read, since that may be the newest.
-func (s Reader) Takes() (Takes, error) {
-	names, err := s.source.Names(Declarations)
-	if errors.Is(err, syscall.ENOENT) {
+func (s Reader) Takes() (Takes, error) { return s.takesIn("") }
+
+// takesIn is Takes for a shot that has some way to it, which ends in a slash.
+func (s Reader) takesIn(home string) (Takes, error) {
+	names, err := s.source.Names(home + Declarations)
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -121,11 +127,11 @@ func (s Reader) Takes() (Takes, error) {
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") })
 	all, failures := make(Takes, len(names)), make([]error, len(names))
 	_ = each(context.Background(), len(names), func(i int) error { // The first name's failure is the one to report.
-		all[i], failures[i] = s.read(names[i])
+		all[i], failures[i] = s.read(home, names[i])
 		return nil
 	})
 	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
-		return nil, fmt.Errorf("%q is not a sound declaration of a take: %w", s.name+"/"+Declarations+"/"+names[i], failures[i])
+		return nil, fmt.Errorf("%q is not a sound declaration of a take: %w", path.Join(s.name, home, Declarations, names[i]), failures[i])
 	}
 	slices.SortFunc(all, compareAge)
 	for i, t := range all {
@@ -134,10 +140,9 @@ func (s Reader) Takes() (Takes, error) {
 	return all, nil
 }
 
-func (s Reader) read(name string) (*Take, error) {
-	t := &Take{}
-	decode := func(file io.Reader) error { return json.NewDecoder(io.LimitReader(file, maxDeclaration)).Decode(t) }
-	if err := s.source.ReadFile(Declarations+"/"+name, decode); err != nil {
+func (s Reader) read(home, name string) (*Take, error) {
+	t := &Take{home: home}
+	if err := s.source.ReadFile(home+Declarations+"/"+name, t.decode); err != nil {
 		return nil, err
 	} else if t.Name != name {
 		return nil, fmt.Errorf("it is that of %q, under another name", t.Name)
@@ -145,20 +150,36 @@ func (s Reader) read(name string) (*Take, error) {
 	return t, t.check()
 }
 
-// write stores a declaration in one step. The flags are those of renameat2.
-func (s *Shot) write(t *Take, flags uint) error {
+func (t *Take) decode(file io.Reader) error {
+	return json.NewDecoder(io.LimitReader(file, maxDeclaration)).Decode(t)
+}
+
+// write stores a declaration in one step, with the flags of renameat2. It calls record once nothing but a fault or a race can
+// keep it from that, and changes nothing if record fails.
+func (s *Shot) write(t *Take, flags uint, record func() error) error {
 	text, err := json.MarshalIndent(t, "", "  ")
 	if err != nil {
 		return err
 	}
-	temporary, fd := Declarations+"/.new-"+rand.Text(), int(s.dir.Fd())
-	file, err := s.open(temporary, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	dir, err := s.open(Declarations, unix.O_DIRECTORY|unix.O_PATH)
 	if err != nil {
 		return err
 	}
+	defer dir.Close()
+	temporary, fd := ".new-"+rand.Text(), int(dir.Fd())
+	file, err := openBelow(dir, temporary, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
+		return &fs.PathError{Op: "write in", Path: s.path + "/" + Declarations, Err: err}
+	}
 	_, err = file.Write(append(text, '\n'))
-	if err = errors.Join(err, file.Chmod(0o644), file.Close()); err == nil { // Its tasks run as other users, whatever the umask.
-		err = unix.Renameat2(fd, temporary, fd, path.Join(Declarations, t.Name), flags)
+	if err = errors.Join(err, file.Chmod(0o644), file.Close()); err == nil && flags&unix.RENAME_NOREPLACE == 0 { // Its tasks run as other users, whatever the umask.
+		err = checkSticky(fd, t.Name)
+	}
+	if err == nil {
+		err = record()
+	}
+	if err == nil {
+		err = unix.Renameat2(fd, temporary, fd, t.Name, flags)
 	}
 	if err != nil {
 		_ = unix.Unlinkat(fd, temporary, 0) // The first error is the one to report.
@@ -166,9 +187,21 @@ func (s *Shot) write(t *Take, flags uint) error {
 	return err
 }
 
+// checkSticky fails if a directory's sticky bit keeps the caller from replacing a file.
+func checkSticky(dir int, name string) error {
+	var above, file unix.Stat_t
+	if err := errors.Join(unix.Fstat(dir, &above), unix.Fstatat(dir, name, &file, unix.AT_SYMLINK_NOFOLLOW)); err != nil {
+		return err
+	} else if above.Mode&unix.S_ISVTX != 0 && !slices.Contains([]uint32{0, above.Uid, file.Uid}, uint32(os.Geteuid())) {
+		return syscall.EPERM
+	}
+	return nil
+}
+
 // Find also returns all the shot's takes.
 func (s *Shot) Find(name string) (*Take, Takes, error) {
 	all, err := s.Takes()
+	s.found = all
 	if t := all.Named(name); t != nil || err != nil {
 		return t, all, err
 	}
@@ -196,10 +229,7 @@ func (all Takes) checkCurrent(parts []part) error {
 			return fmt.Errorf("take %q has been cancelled", p.take.Name)
 		}
 		for _, later := range all[slices.Index(all, p.take)+1:] {
-			if later.Cancelled || !slices.ContainsFunc(later.Outputs, p.isLike) {
-				continue
-			}
-			if shared, _ := split(p.frames, later.frames); len(shared) > 0 {
+			if shared, _ := p.splitBy(later); !later.Cancelled && len(shared) > 0 {
 				return fmt.Errorf("take %q has replaced take %q for %s", later.Name, p.take.Name, p.path(shared[0]))
 			}
 		}

@@ -12,9 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/pin"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
@@ -23,12 +22,6 @@ import (
 
 // leaveAfter is how long a task waits for the processes that its command leaves behind, unless it is told otherwise.
 const leaveAfter = 3 * time.Second
-
-// maxOwnNames is how many fit in a message to the mount. A task that has more files can read none that a fixed take wrote, or a person accepted.
-const maxOwnNames = 500
-
-// That message has about sourcesRoom bytes for names, directories and outputs. To read an old frame of an output that does not fit fails the task.
-const sourcesRoom, numberBytes, outputBytes = 13_000, 12, 40
 
 // Task is one run of a take's command.
 type Task struct {
@@ -48,33 +41,38 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	}
 	defer shot.Close()
 	begun, a, err := t.prepare(ctx, shot)
+	var dirs map[string]uint64
+	if err == nil {
+		dirs, err = shot.remakeDirs(begun)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("cannot run a task of take %q: %w", t.Name, err)
 	}
-	if t.Sources, err = t.sources(shot, begun, a.parts); err != nil {
-		return 0, err
-	}
+	t.Plan = planOf(begun, a.parts, dirs)
 	t.OnLeave = func() { a.hasLeftovers = true }
-	status, err := t.pinned(shot, begun, a.task).Run()
-	if status != 0 || err != nil {
-		return status, err
+	record := &recording{shot: shot, writer: writer{begun, a.task}, tell: t.Tell}
+	defer record.Wait()
+	t.OnOpened = record.begin
+	status, err := t.pinned(shot, begun, a.task, dirs).Run()
+	if status != 0 || err != nil || record.undelivered != nil {
+		return status, errors.Join(err, record.undelivered)
 	}
 	if err := t.checkStill(shot, begun); err != nil {
 		return 0, err
 	}
 	candidates, err := a.check(ctx)
-	if err == nil {
+	if record.Wait(); err == nil {
 		err = a.accept(ctx, candidates)
 	}
 	if err != nil || len(a.parts) == 0 {
 		return 0, err
 	}
-	taken, err := shot.Conclude(ctx, begun)
+	taken, remarks := shot.Conclude(ctx, begun)
 	for _, name := range taken {
 		t.Tell("take %q is safe to review in %q", name, path.Join(t.Shot, ".snap", name))
 	}
-	if err != nil { // The frames are accepted, so the task has done its job.
-		t.Tell("%v; 'realmfs take wait' tries again", err)
+	for _, remark := range remarks { // The frames are accepted, so the task has done its job.
+		t.Tell("%s", remark)
 	}
 	return 0, nil
 }
@@ -97,16 +95,39 @@ func (t Task) prepare(ctx context.Context, shot *Shot) (*Take, *acceptor, error)
 		return nil, nil, err
 	}
 	files, err := shot.lookAtAll(ctx, parts)
-	a := &acceptor{shot: shot, parts: parts, task: newID(), before: map[string]control.File{}}
+	a := &acceptor{shot: shot, parts: parts, task: newTaskID(t.Frames == ""), before: map[string]control.File{}}
 	for _, f := range files {
 		a.before[f.path] = f.File
 	}
-	// Somebody may have cleared the frames away with their directory.
-	dirs := &beginning{shot: shot}
-	for _, dir := range begun.outputDirs() {
-		err = cmp.Or(err, dirs.makeDir(dir))
+	return begun, a, cmp.Or(err, shot.checkLinks(ctx, begun))
+}
+
+// remakeDirs returns the inode numbers of the outputs' directories. Somebody may have cleared the frames away with theirs.
+func (s *Shot) remakeDirs(t *Take) (map[string]uint64, error) {
+	maker := &dirMaker{shot: s, check: func(parent acl.File) error {
+		author, _, err := s.authorOf(t)
+		if err == nil && author != 0 && author != parent.UID && parent.Mode&0o022 == 0 { // Her groups are unknown.
+			return errors.New("the owner of the declaration may not write there")
+		}
+		return err
+	}}
+	dirs := map[string]uint64{}
+	for _, dir := range t.outputDirs() {
+		var err error
+		if dirs[dir], err = maker.makeDir(dir); err != nil {
+			maker.undo()
+			return nil, err
+		}
 	}
-	return begun, a, err
+	return dirs, nil
+}
+
+// treesOf returns a take's inputs.
+func (s *Shot) treesOf(t *Take) (trees []pin.Tree) {
+	for _, input := range t.Inputs {
+		trees = append(trees, pin.Tree{Path: path.Join(s.path, input.Path), Snapshot: input.Snapshot, Sequence: input.Sequence, Origin: input.Origin})
+	}
+	return trees
 }
 
 func (t *Take) outputDirs() (dirs []string) {
@@ -117,47 +138,36 @@ func (t *Take) outputDirs() (dirs []string) {
 	return slices.Compact(dirs)
 }
 
-// sources keep a task to what its take has written.
-func (t Task) sources(shot *Shot, begun *Take, own []part) (sources control.StepSources, _ error) {
-	if len(own) > 0 && len(own[0].frames)*len(begun.Outputs) <= maxOwnNames {
-		for _, p := range begun.partsOf(own[0].frames, anyOutput) {
-			for _, frame := range p.frames {
-				sources.OwnNames = append(sources.OwnNames, control.NameDigest(path.Base(p.path(frame))))
-			}
-		}
-		for _, fixed := range begun.fixed.history() { // A denoiser may read the frames on either side.
-			sources.Fixed = append(sources.Fixed, fixed.ID)
-		}
+// planOf keeps a task to what its take has written, or keeps. One without parts has all the take's frames.
+func planOf(begun *Take, own []part, dirs map[string]uint64) *control.Plan {
+	plan := &control.Plan{Dirs: map[uint64]string{}, Own: runsOf(begun.frames)}
+	if len(own) > 0 {
+		plan.Own = runsOf(own[0].frames)
 	}
-	room := sourcesRoom - numberBytes*(len(sources.OwnNames)+len(begun.outputDirs()))
-	for _, dir := range begun.outputDirs() {
-		var stat unix.Stat_t
-		if err := unix.Fstatat(int(shot.dir.Fd()), dir, &stat, 0); err != nil {
-			return sources, fmt.Errorf("%q: %w", dir, err)
-		}
-		sources.Dirs = append(sources.Dirs, stat.Ino)
-		for _, o := range begun.Outputs {
-			if pattern := strings.TrimPrefix(o.Pattern, dir+"/"); t.Step == "" && o.dir() == dir && room >= len(pattern) {
-				sources.Outputs, room = append(sources.Outputs, control.Output{Dir: stat.Ino, Pattern: frames.Output(pattern)}), room-len(pattern)-outputBytes
-			}
-		}
+	for way, ino := range dirs {
+		plan.Dirs[ino] = way
 	}
-	return sources, nil
+	for _, t := range begun.history() {
+		planned := control.PlannedTake{ID: t.ID, Frames: runsOf(t.frames)}
+		for _, o := range t.Outputs {
+			planned.Outputs = append(planned.Outputs, frames.Output(o.Pattern))
+		}
+		plan.Takes = append(plan.Takes, planned)
+	}
+	return plan
 }
 
-func (t Task) pinned(shot *Shot, begun *Take, id uint64) pin.Task {
+func (t Task) pinned(shot *Shot, begun *Take, id uint64, dirs map[string]uint64) pin.Task {
 	task := t.Task
 	task.Strict, task.LeaveAfter = true, cmp.Or(task.LeaveAfter, leaveAfter)
 	task.Label = wire.ShortLabel(strings.TrimSuffix(fmt.Sprintf("take %s, frames %s", t.Name, t.Frames), ", frames "))
 	task.Take = client.TakeTask{Take: begun.ID, Step: stepID(t.Step), Task: id}
-	for _, input := range begun.Inputs {
-		task.Trees = append(task.Trees, pin.Tree{Path: path.Join(shot.path, input.Path), Snapshot: input.Snapshot, Sequence: input.Sequence})
-	}
+	task.Trees = append(task.Trees, shot.treesOf(begun)...)
 	for _, link := range begun.Links {
 		task.Links = append(task.Links, pin.Link{Path: path.Join(shot.path, link.Path), Target: link.Target})
 	}
 	for _, dir := range begun.outputDirs() { // By the caller's spelling, since the command may use the same links.
-		task.Trees = append(task.Trees, pin.Tree{Path: t.Shot + "/" + dir, Live: true})
+		task.Trees = append(task.Trees, pin.Tree{Path: t.Shot + "/" + dir, Live: true, Inode: dirs[dir]})
 	}
 	return task
 }

@@ -2,10 +2,10 @@ package control
 
 import (
 	"cmp"
-	"hash/crc32"
 	"os"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
@@ -17,6 +17,7 @@ const (
 	opBeginLaunch operation = "begin-launch"
 	opEndLaunch   operation = "end-launch"
 	opBeginTask   operation = "begin-task"
+	opSetPlan     operation = "set-plan"
 	opPin         operation = "pin"
 	opUseInput    operation = "use-input"
 	opAnnounce    operation = "announce-task"
@@ -28,7 +29,8 @@ const (
 )
 
 var taskOperations = []operation{
-	opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask,
+	opUnwatch, opBeginLaunch, opEndLaunch, opBeginTask, opSetPlan, opPin, opUseInput, opNewView, opAddToView, opAnnounce, opNoteTask, opMapGroups, opEndTask,
+	opOpened,
 }
 
 // Backing says what a view shows under the names that have not been added to it. The zero value refuses them.
@@ -53,6 +55,12 @@ type ViewEntry struct {
 	Here bool `json:",omitzero"`
 }
 
+// Pinned is a result of Pin.
+type Pinned struct {
+	Source string
+	Age    time.Duration // The hidden snapshot is at least so old.
+}
+
 // Verdict is what a mount knows of a task that has ended.
 type Verdict struct {
 	Refused  [][]byte `json:",omitzero"` // Some of the paths that it was refused, because they were neither pinned nor live.
@@ -67,20 +75,19 @@ type TaskOptions struct {
 	Label   string          `json:",omitzero"` // What a rollback says of it.
 	// AnnouncesLater leaves it to Task.Announce to tell the cluster of it. Only a mount that has accepted BeginLaunch knows this.
 	AnnouncesLater bool `json:",omitzero"`
-	// These make it strict: it fails if it is refused a path that exists. Together they are the path of its anchor.
+	// MountPoint makes it strict. Only a mount of level 4 needs the rest of its anchor's path.
 	MountPoint []byte `json:",omitzero"`
 	BelowTop   []byte `json:",omitzero"`
 }
 
 // StepSources is for a task of a take. It fails if it
-// opens a file below one of the Dirs for reading, and its take has not written that.
+// opens a file below one of the Dirs for reading, and its Plan does not allow that.
 type StepSources struct {
 	Dirs []uint64
-	// Files that were accepted by hand, or written by the takes that its own has Fixed, will do unless they have one of its OwnNames.
-	Fixed    []uint64
-	OwnNames []uint32
-	// If the file is a frame of one of these, it is the open that fails, and the task goes on.
-	Outputs []Output `json:",omitzero"`
+	// Only commands of level 4 send these, in place of a Plan. See PlanOf.
+	Fixed    []uint64 `json:",omitzero"`
+	OwnNames []uint32 `json:",omitzero"`
+	Outputs  []Output `json:",omitzero"`
 }
 
 // Output is a pattern that starts at one of the Dirs.
@@ -89,17 +96,15 @@ type Output struct {
 	Pattern frames.Output
 }
 
-// NameDigest is how StepSources has a name.
-func NameDigest(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
-
 // taskFields is the part of a message that only these operations use.
 type taskFields struct {
-	Live    []uint64    `json:",omitzero"`
-	Options TaskOptions `json:",omitzero"`
-	Source  string      `json:",omitzero"`
-	Backing Backing     `json:",omitzero"`
-	Entry   ViewEntry   `json:",omitzero"`
-	Verdict Verdict     `json:",omitzero"`
+	Live    []uint64      `json:",omitzero"`
+	Options TaskOptions   `json:",omitzero"`
+	Source  string        `json:",omitzero"`
+	Age     time.Duration `json:",omitzero"`
+	Backing Backing       `json:",omitzero"`
+	Entry   ViewEntry     `json:",omitzero"`
+	Verdict Verdict       `json:",omitzero"`
 }
 
 // TaskHost is the part of a Directory that serves tasks. The methods of Task describe it.
@@ -108,7 +113,8 @@ type TaskHost interface {
 	BeginLaunch()
 	EndLaunch()
 	BeginTask(live []uint64, options TaskOptions) (token uint64, gate string, err error)
-	Pin(token, sequence uint64, covered []uint64) (source string, err error)
+	SetPlan(token uint64, piece []byte, more bool) error
+	Pin(token, sequence uint64, covered []uint64) (Pinned, error)
 	NewView(token uint64, at, belowTop string, backing Backing) (source string, err error)
 	AddToView(token uint64, source string, entry ViewEntry) error
 	UseInput(token, sequence uint64) (source string, err error)
@@ -116,6 +122,7 @@ type TaskHost interface {
 	NoteTask(token uint64) error
 	MapGroups(token uint64, pidfd int) error
 	EndTask(token uint64) (Verdict, error)
+	Opened(token uint64, source string, from int) ([]Opened, error)
 }
 
 func serveTask(in message, out *message, host TaskHost) (err error) {
@@ -130,8 +137,12 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 		err = host.AnnounceTask(in.Token)
 	case opBeginTask:
 		out.Token, out.Task.Source, err = host.BeginTask(append(in.Task.Live, in.Task.Options.Sources.Dirs...), in.Task.Options)
+	case opSetPlan:
+		err = host.SetPlan(in.Token, in.Chunk, in.More)
 	case opPin:
-		out.Task.Source, err = host.Pin(in.Token, in.From, in.Numbers)
+		var pinned Pinned
+		pinned, err = host.Pin(in.Token, in.From, in.Numbers)
+		out.Task.Source, out.Task.Age = pinned.Source, pinned.Age
 	case opUseInput:
 		out.Task.Source, err = host.UseInput(in.Token, in.From)
 	case opNoteTask:
@@ -174,9 +185,6 @@ func BeginTask(anchor *os.File, live []uint64, options TaskOptions) (*Task, erro
 	var out message
 	// The Dirs are live too, and a message has no room to name a thousand twice.
 	others := slices.DeleteFunc(slices.Clone(live), func(ino uint64) bool { return slices.Contains(options.Sources.Dirs, ino) })
-	if len(others) == len(live) { // The take is in another mount.
-		options.Sources = StepSources{}
-	}
 	if err := send(anchor, message{Operation: opBeginTask, Task: taskFields{Live: others, Options: options}}, &out); err != nil {
 		return nil, err
 	}
@@ -189,17 +197,18 @@ func (t *Task) Path(mountPoint, source string) string { return path.Join(mountPo
 // Pin returns a source that shows a directory in a snapshot. The sequence 0 stands for its present state, in which
 // the covered directories do not matter (see client.Client.Pin).
 // Tasks of one user get the same source for the same snapshot, so they share what the kernel has cached of it.
-func (t *Task) Pin(dir *os.File, sequence uint64, covered ...uint64) (source string, err error) {
+func (t *Task) Pin(dir *os.File, sequence uint64, covered ...uint64) (Pinned, error) {
 	in := message{Operation: opPin, From: sequence, Numbers: covered[:min(len(covered), maxSequences)]}
 	if sequence != 0 {
 		in.Proof, _ = prove(dir, false)
 	}
 	out, err := t.call(dir, in)
-	return out.Source, err
+	return Pinned{out.Source, out.Age}, err
 }
 
 // UseInput is Pin for a pin that is kept for the task's take. It must be of that directory, or of one that had
-// the same parent, since another may have taken its name. The error is ENOENT if it is no longer kept, and EXDEV if it is of neither.
+// the same parent and name, since another may have taken its place. The error is ENOENT if it is no longer kept, EXDEV if it is
+// of neither, and EACCES if the way there was closed to the caller when the take began.
 func (t *Task) UseInput(dir *os.File, sequence uint64) (source string, err error) {
 	out, err := t.call(dir, message{Operation: opUseInput, From: sequence})
 	return out.Source, err
