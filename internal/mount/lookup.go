@@ -123,7 +123,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
 	// A write may also begin to wait just after this answer.
-	if r.client.HasOtherWriter(attr.Node) && r.systemCall().LocksFileAndDirectory() {
+	if r.client.HasOtherWriter(attr.Node) && r.systemCall().LocksFileAndDirectory() || r.wouldLockTwoOpenFiles(attr.Node) {
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	}
@@ -166,9 +166,14 @@ type lastLookups struct {
 	found, foundThen client.Node
 	// isComplete says that none of the present call is missing, as after a remount or among very many threads.
 	isComplete bool
+	// inARow counts the names since the thread's last check of permissions.
+	inARow int
 }
 
 func (l *lastLookups) note(at client.Place, found client.Node) {
+	if at != l.latest || l.inARow == 0 {
+		l.inARow++
+	}
 	if at != l.latest {
 		l.previous, l.foundThen = l.latest, l.found
 	}
@@ -180,6 +185,17 @@ func (l *lastLookups) note(at client.Place, found client.Node) {
 func (r *request) mayBeRenamesTarget(file client.Node) bool {
 	last := r.ownWalker().lookups
 	return (!last.isComplete || last.foundThen == file) && r.systemCall().MayRename()
+}
+
+// wouldLockTwoOpenFiles reports whether the lookup is of a rename's target, and the rename could deadlock on its usual node. It locks one file
+// and waits for the other, whose write may be waiting for a probe that needs the first lock (held_back.go). Nobody waits with a stand-in's.
+func (r *request) wouldLockTwoOpenFiles(target client.Node) bool {
+	if !r.kernel.CopiesWriteBacks() {
+		return false
+	}
+	last := r.ownWalker().lookups
+	isOpenFile := func(id client.Node) bool { return !id.IsDir() && len(r.table.OpenNodes(id)) > 0 }
+	return last.inARow == 2 && last.foundThen != target && isOpenFile(last.foundThen) && isOpenFile(target) && r.systemCall().MayRename()
 }
 
 // possibleSources returns the names under which the source of such a rename may have been found.
@@ -220,7 +236,7 @@ func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState
 // standIn marks a node that only one lookup gives. An open of it is sent back (usual_node.go).
 type standIn struct {
 	// If the file has moved, these are its usual node and that node's former names. Otherwise
-	// a write to the file is waiting for another client, or would have to.
+	// a write to the file may be waiting, for which the caller must not wait.
 	usual       *node
 	formerNames []client.Place
 }

@@ -149,7 +149,7 @@ func (r *request) attrContext() context.Context {
 	}
 	w.walk.SkipsTimes = r.node.ID.IsDir() && w.systemCall(r).ShowsNoAttributes()
 	w.checked, w.found = r.node, nil
-	w.lookups.isComplete = true // This request precedes a rename's lookups.
+	w.lookups.isComplete, w.lookups.inARow = true, 0 // This request precedes a rename's lookups.
 	return w.walk.Context(r.ctx)
 }
 

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -279,5 +280,30 @@ func TestARenameWaitsForNoWriteThatBeginsAfterItsLookups(t *testing.T) {
 	check(t, cluster.Resume(secondMount))
 	if together(t, slices.Concat(locks, writes)...); hasWaited.Load() {
 		t.Error("a rename has waited for the paused mount, with its directory locked")
+	}
+}
+
+func TestOnAnOldKernelAMappedFileReplacesOneThatIsBeingWritten(t *testing.T) {
+	t.Parallel()
+	mount := startAsOnAnOldKernel(t).MountPath(0)
+	for round := range 30 {
+		names := []string{fmt.Sprint(mount, "/cache", round), fmt.Sprint(mount, "/new", round)}
+		write(t, names[round%2], string(make([]byte, page))) // The kernel locks the two in the order of their addresses.
+		write(t, names[1-round%2], string(make([]byte, page)))
+		old, counter := open(t, names[0], os.O_WRONLY), (*atomic.Uint32)(unsafe.Pointer(&mapShared(t, open(t, names[1], os.O_RDWR), page)[0]))
+		writing := make(chan struct{}, 1)
+		beside(t, func() error {
+			for range 5 {
+				<-writing
+			}
+			return unix.Rename(names[1], names[0])
+		}, func() error {
+			select {
+			case writing <- struct{}{}:
+			default:
+			}
+			_, err := old.WriteAt([]byte("old"), 0)
+			return err
+		}, func() error { counter.Add(1); return nil })
 	}
 }
