@@ -1793,3 +1793,7 @@ The test is now **slightly looser**: it allows ESTALE from an `rmdir` or a move 
 
 The unit tests of the mount's former guesses went with those. `TestAChangeGoesByWhatItsOwnThreadWasTold` replaces `TestOnlyWhatAThreadWasToldItselfCountsAsJudgedByTheKernel`.
 The two tests in `inodes/dead_test.go` keep their stories and demands, and now name the removed node. Only the check that a forgotten node leaves no list of former names has gone, with that list.
+## Leftovers of a copy
+
+`TestOnlyLeftoversOfACopyAreRemovedUnasked` demanded that `.realmfs-sync-1` be removed unasked, which was [the bug](fixed/bug-sync-removes-names-like-its-own.md). It now plants a name that the copier
+itself makes, demands that this goes, and that three names like it stay. "Each kind of loss can be undone" no longer overlooks temporary names in the snapshot.

@@ -85,7 +85,7 @@ func useInput(m *mount, it *item) (string, error) {
 func (t Tree) Find(byName func(control.Subject, string) (client.Snapshot, error)) (client.Snapshot, error) {
 	isMeant := func(s client.Snapshot) bool {
 		if t.Origin != 0 { // A sequence may mean another at a mirror.
-			return s.OriginOf(s.Dir) == t.Origin
+			return s.IdentityOf(s.Dir) == t.Origin
 		}
 		return t.Sequence == 0 || s.Sequence == t.Sequence
 	}

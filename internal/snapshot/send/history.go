@@ -42,8 +42,14 @@ func (l Listing) Own() (own []client.Snapshot) {
 // IsCopy reports whether a send took the snapshot. Those have odd origins, and an ordinary one has 0.
 func IsCopy(snapshot client.Snapshot) bool { return snapshot.Origin&1 != 0 }
 
-// originOf tells one directory in one snapshot from all others.
-func (l Listing) originOf(snapshot client.Snapshot) uint64 { return snapshot.OriginOf(l.dir) }
+// wholeTag is in the origin of a copy that is known to have all its original's records. Earlier releases left some out, and filled
+// those bits by chance. They would not recognise such an origin, so it is given only once the mount floor keeps them out.
+const wholeTag = 0xc095 << 48
+
+func isKnownWhole(copied client.Snapshot) bool { return copied.Origin&^client.IdentityBits == wholeTag }
+
+// identityOf is equal for a snapshot and all its copies.
+func (l Listing) identityOf(snapshot client.Snapshot) uint64 { return snapshot.IdentityOf(l.dir) }
 
 // History is the snapshots of both sides.
 type History struct{ Source, Destination Listing }
@@ -68,10 +74,10 @@ func (h History) Common() []Pair {
 func (h History) Received() (pairs []Pair) {
 	byOrigin := map[uint64]client.Snapshot{}
 	for _, snapshot := range h.Source.Snapshots {
-		byOrigin[h.Source.originOf(snapshot)] = snapshot
+		byOrigin[h.Source.identityOf(snapshot)] = snapshot
 	}
 	for _, received := range h.Destination.Own() {
-		if sent, found := byOrigin[h.Destination.originOf(received)]; found && !received.Remains {
+		if sent, found := byOrigin[h.Destination.identityOf(received)]; found && !received.Remains {
 			pairs = append(pairs, Pair{sent, received})
 		}
 	}
