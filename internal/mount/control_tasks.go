@@ -28,14 +28,17 @@ func (r controlled) Unwatch() {
 func (r controlled) newTask(live []uint64) *task {
 	var random [8]byte
 	rand.Read(random[:])
-	return &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
+	t := &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
+	t.plan.Store(&control.Plan{})
+	return t
 }
 
 func (r controlled) BeginTask(live []uint64, options control.TaskOptions) (token uint64, gate string, _ error) {
 	t := r.newTask(live)
 	t.Take, t.stepSources, t.label = options.Take, options.Sources, wire.ShortLabel(options.Label)
+	t.plan.Store(control.PlanOf(t.Take.Take, t.stepSources))
 	if len(options.MountPoint) > 0 {
-		t.top = r.findTop(string(options.MountPoint), string(options.BelowTop))
+		t.top.Path = string(options.MountPoint)
 	} else if isOfTake(r.origin) {
 		t.top.Path = "/" // A take's task is strict throughout.
 	}
@@ -57,26 +60,29 @@ func (r controlled) BeginTask(live []uint64, options control.TaskOptions) (token
 	return t.token, r.tasks.gateName(t.uid), err
 }
 
-func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, err error) {
+func (r controlled) Pin(token, sequence uint64, covered []uint64) (pinned control.Pinned, _ error) {
 	id, release, err := r.pinned(token, sequence, covered)
 	if err != nil {
-		return "", err
+		return pinned, err
 	}
-	return r.offerPinned(token, id, sequence, release)
+	guards, err := r.guardsPassedByRoot(sequence)
+	if err != nil {
+		release()
+		return pinned, err
+	}
+	_, pinned.Age = r.client.HeldPin(id.Snapshot)
+	pinned.Source, err = r.offerPinned(token, id, guards, release)
+	return pinned, err
 }
 
-// offerPinned makes a directory in a snapshot a source of a task. It takes the sequence again if the snapshot has a name.
-func (r controlled) offerPinned(token uint64, id client.Node, sequence uint64, release func()) (name string, err error) {
+// offerPinned makes a directory in a snapshot a source of a task. For the guards, see view_guards.go.
+func (r controlled) offerPinned(token uint64, id client.Node, guards []acl.File, release func()) (name string, err error) {
 	defer func() {
 		if err != nil {
 			release()
 		}
 	}()
 	attr, err := r.client.Stat(r.ctx, id, client.Recent)
-	if err != nil {
-		return "", err
-	}
-	guards, err := r.guardsPassedByRoot(sequence)
 	if err != nil {
 		return "", err
 	}
@@ -154,6 +160,7 @@ func (r controlled) NewView(token uint64, at, belowTop string, backing control.B
 		switch top.isBacked = backing.Live || found; {
 		case backing.Live && found:
 			t.inner.addWay(at, way, false)
+			t.inner.addNamed(at)
 		case backing.Live:
 			if t.leader != nil {
 				name += control.Coverable
@@ -181,8 +188,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 	}
 	var above []acl.File // The parent comes first. The kernel has just walked there.
 	for n := r.table.Parent(r.node); entry.Here && n != nil && len(above) < len(names); n = r.table.Parent(n) {
-		told := r.table.LastAttr(n)
-		above = append(above, acl.File{Mode: told.Mode, UID: told.Uid, GID: told.Gid, List: n.acl.latest()})
+		above = append(above, r.toldAccess(n))
 	}
 	return r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		top := t.sources[name]
@@ -248,6 +254,8 @@ func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 			verdict.Failure = fmt.Sprintf("the task is strict, and was refused %q, which exists", t.missed)
 		case t.closed != "":
 			verdict.Failure = fmt.Sprintf("the task is strict, and its user may not read %q, or may not run it", t.closed)
+		case t.fault != "":
+			verdict.Failure = t.fault
 		}
 		verdict.Withheld = []byte(t.withheld)
 		t.Spoil() // Its take does not answer for the processes that it has left behind.
