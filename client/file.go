@@ -43,7 +43,10 @@ func (f *File) Sync(ctx context.Context) error { return f.handle.Sync(ctx) }
 
 // Flush does what close(2) must. If the handle has unconfirmed writes, it commits them and all
 // before them. The handle stays usable. Its error does not count as the report of a loss.
-func (f *File) Flush(ctx context.Context) error { return f.handle.Flush(ctx) }
+func (f *File) Flush(ctx context.Context) error { return f.handle.Flush(ctx, false) }
+
+// FlushCopy is Flush for a descriptor that another process has inherited. What has been written does not yet count as finished contents.
+func (f *File) FlushCopy(ctx context.Context) error { return f.handle.Flush(ctx, true) }
 
 // Close is Flush, and then ends the handle and its locks, whatever the error. After EINTR its writes are still
 // on their way, and Client.Sync waits for them. If they are lost, the next Sync or Client.Close gives EIO, as does a change before that.

@@ -48,6 +48,7 @@ type fileState struct {
 	Writes, WrittenBackAt           uint64
 	Receiving                       []Reservation
 	Locks                           []Lock // Without their kinds, which only the shard needs.
+	Editing                         save.EditingState
 }
 
 // OriginState is an Origin whose tasks have the numbers from Frozen.SaveTask.
@@ -148,7 +149,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 		Node: f.Node(), Writable: saved.Writable, Mappable: saved.Mappable, Synchronous: saved.Synchronous,
 		OpenedAt: saved.OpenedAt, Opened: saved.Opened, SessionsLost: saved.SessionsLost, Users: z.SaveOrigin(saved.Users),
 		Heard: saved.Heard, IsMapper: saved.IsMapper, Process: saved.Process, Writes: saved.Writes, Receiving: saved.Receiving,
-		WrittenBackAt: saved.WrittenBackAt, Locks: saved.Locks,
+		WrittenBackAt: saved.WrittenBackAt, Locks: saved.Locks, Editing: saved.Editing,
 	}
 	z.State.Inodes[f.Node()] = inodeState(file)
 }

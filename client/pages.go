@@ -21,6 +21,12 @@ func (c *Client) OnReclaim(drop func(context.Context, Node)) {
 // OnFlush names a function that writes back all mappings. The client calls it when a shard asks for a flush.
 func (c *Client) OnFlush(writeBack func(context.Context)) { c.committer.OnFlush(writeBack) }
 
+// KnowFrames tells the client which names are those of frames. One that has been left unfinished stays so until it is emptied
+// or wholly overwritten. For other files, any later writer will do. A refusal spares a file whose name does not count.
+func (c *Client) KnowFrames(isFrame, counts func(name string) bool) {
+	c.committer.KnowFrames(isFrame, counts)
+}
+
 // KeepLeases takes the write leases of files that are open for writing, and keeps them from other clients until release is called.
 // It leaves out those that are refused, and the optional ones whose holders are silent.
 func (c *Client) KeepLeases(ctx context.Context, needed, optional []Node) (release func(), _ error) {

@@ -79,7 +79,7 @@ func (r *Successor) restoreFile(saved fileState) *File {
 		Writable: saved.Writable, Mappable: saved.Mappable, Synchronous: saved.Synchronous,
 		OpenedAt: saved.OpenedAt, Opened: saved.Opened, SessionsLost: saved.SessionsLost, Users: r.Origin(saved.Users),
 		Heard: saved.Heard, IsMapper: saved.IsMapper, Process: saved.Process, Writes: saved.Writes, Receiving: saved.Receiving,
-		WrittenBackAt: saved.WrittenBackAt, Locks: saved.Locks,
+		WrittenBackAt: saved.WrittenBackAt, Locks: saved.Locks, Editing: saved.Editing,
 	}), OpenOptions{})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // lobby holds requests back until the file system has a client, so that a machine can
@@ -26,6 +27,7 @@ func (l *lobby) admit(connection Connection) {
 	if l.top != client.Root {
 		l.table.SetRoot(l.top)
 	}
+	c.KnowFrames(frames.IsRendered, frames.MayCount)
 	c.OnFlush(l.saveMappedWrites)
 	c.OnReclaim(l.reclaimPages)
 	c.OnRolledBack(l.failTasksWriting)

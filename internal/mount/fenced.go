@@ -11,7 +11,6 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
-	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // After a fence the client refuses all changes until a program has received an error for each lost
@@ -36,6 +35,8 @@ type audience struct {
 	crew []uint32
 	// mappers has those that may have it mapped (mappers.go).
 	mappers []*caller.Exit
+	// mapperHasDied says that a signal may have ended one of those before a remount.
+	mapperHasDied bool
 	// latest is the handle's last accepted request to write, while its call may not have returned.
 	latest *piece
 	// closed is set if close(2) gave the author an error, and it has let go of no other duplicate since.
@@ -58,13 +59,19 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
 		a.author = caller.Process(r.caller.Pid)
 		a.crew = []uint32{a.author}
-		r.files.get(handle).KnowFrames(frames.IsRendered, frames.MayCount)
 		r.files.get(handle).MappedBy(a.author)
 	}
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR && flags&syscall.O_TRUNC == 0 {
 		a.bystanders = r.findBystanders(handle)
 	}
 	r.audiences.Store(handle, a)
+}
+
+// isHeir reports whether a thread is of another process than the one that has opened the handle for writing.
+func (a *audience) isHeir(thread uint32) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.crew) > 0 && !caller.InProcess(thread, a.crew[0])
 }
 
 // noteWrite follows the answer to a piece of a write().

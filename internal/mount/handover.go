@@ -129,6 +129,8 @@ type handleState struct {
 	Closed         bool
 	PieceEnd       uint64 // 0 if there is no latest piece.
 	PieceIsFull    bool
+	Crew, Mappers  []uint32 // An earlier release has neither.
+	MapperHasDied  bool
 }
 
 type listingState struct {
@@ -279,7 +281,14 @@ func (s saver) saveHandle(handle uint64) handleState {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	saved := handleState{
-		Author: a.author, Thread: a.thread, Closed: a.closed,
+		Author: a.author, Thread: a.thread, Closed: a.closed, Crew: a.crew, MapperHasDied: a.mapperHasDied,
+	}
+	for _, exit := range a.mappers {
+		if exit.MayBeKilled() {
+			saved.MapperHasDied = true
+		} else if !exit.IsReaped() { // Otherwise its id may be another's.
+			saved.Mappers = append(saved.Mappers, exit.Process)
+		}
 	}
 	if a.opener != nil {
 		saved.Opener = s.frozen.SaveOrigin(*a.opener)

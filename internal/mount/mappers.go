@@ -82,5 +82,5 @@ func (f *fileSystem) forgetMappers(a *audience) (died bool) {
 		f.exits.Forget(exit)
 	}
 	a.mappers = nil
-	return died
+	return died || a.mapperHasDied
 }

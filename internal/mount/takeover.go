@@ -173,13 +173,16 @@ func (r restorer) restoreHandle(n *node, handle uint64) {
 	n.pages.Mirror.Follow(file)
 	a := &audience{
 		opener: new(r.restored.Origin(saved.Opener)),
-		author: saved.Author, thread: saved.Thread, closed: saved.Closed,
+		author: saved.Author, thread: saved.Thread, closed: saved.Closed, crew: saved.Crew, mapperHasDied: saved.MapperHasDied,
 	}
 	if saved.PieceEnd != 0 {
 		a.latest = &piece{saved.PieceEnd, saved.PieceIsFull}
 	}
-	if n.pages.IsMappable(handle) {
-		r.watchMapper(a, a.author)
+	if n.pages.IsMappable(handle) && len(saved.Crew) == 0 {
+		saved.Mappers = []uint32{a.author}
+	}
+	for _, process := range saved.Mappers {
+		r.watchMapper(a, process)
 	}
 	r.audiences.Store(handle, a)
 }

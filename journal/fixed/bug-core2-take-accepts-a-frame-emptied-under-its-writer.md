@@ -12,6 +12,5 @@
 A write that goes on at the end of a file which has become shorter cannot be told from an append that lacks its beginning, so it is foreign too (`foreignAfterLocked`).
 
 **Cost** A map entry for each file of a running task, up to 65,536. A task that begins again at offset 0 after another has emptied its file, and does not truncate it itself, is refused.
-A remount forgets the sizes. Open handles still count, but not an append that follows an emptying across that remount.
 
 **Test** The cases "emptied" and "replaced" of `TestAFrameOfTwoRunsIsMixedUnlessOneHasWrittenAllOfIt`, which fail without the fix. Five others show what must still be accepted.

@@ -79,6 +79,7 @@ type Committer struct {
 
 	writeBackMappings func(context.Context)          // See OnFlush.
 	dropPages         func(context.Context, tree.ID) // See OnReclaim.
+	isFrame, counts   func(name string) bool         // See KnowFrames. They may be nil.
 	rolledBack        func(*Inode)                   // See OnRolledBack.
 
 	writers     map[*File]bool    // The handles that are open for writing in this session.

@@ -15,11 +15,10 @@ import (
 
 // editing is what a handle has done to the contents that it found.
 type editing struct {
-	left            []span                 // The bytes that it has neither written nor cut off, in order.
-	changed         bool                   // It has written, punched or resized.
-	mayRewrite      bool                   // What it found was closed, and it has yet to replace all of that.
-	refused         bool                   // It has left the file unfinished for a refusal, and has not rewritten that since.
-	isFrame, counts func(name string) bool // See KnowFrames. They may be nil.
+	left       []span // The bytes that it has neither written nor cut off, in order.
+	changed    bool   // It has written, punched or resized.
+	mayRewrite bool   // What it found was closed, and it has yet to replace all of that.
+	refused    bool   // It has left the file unfinished for a refusal, and has not rewritten that since.
 }
 
 // span is the bytes [from, to).
@@ -50,12 +49,11 @@ func (e *editing) replace(from, to uint64) bool {
 	return len(e.left) == 0
 }
 
-// KnowFrames tells a handle which names are those of frames. One that has been left unfinished stays so until it is emptied
-// or wholly overwritten. For other files, any later writer will do. A refusal spares a file whose name does not count.
-func (f *File) KnowFrames(isFrame, counts func(name string) bool) {
-	f.committer.mu.Lock()
-	defer f.committer.mu.Unlock()
-	f.editing.isFrame, f.editing.counts = isFrame, counts
+// KnowFrames is described at client.Client.
+func (c *Committer) KnowFrames(isFrame, counts func(name string) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.isFrame, c.counts = isFrame, counts
 }
 
 // edit is a write or a punch of the bytes [from, to), or else a truncation to the size from.
@@ -66,7 +64,7 @@ type edit struct {
 
 // describeLocked notes in a change what one edit of a file of the given size means. The handle has yet to count that.
 func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
-	e, n, first := &f.editing, f.inode, f.writes == 0 && !f.created
+	c, e, n, first := f.committer, &f.editing, f.inode, f.writes == 0 && !f.created
 	if first && was > 0 {
 		e.left, e.mayRewrite = []span{{0, was}}, !n.unclosed
 	}
@@ -78,7 +76,7 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	}
 	replaced := e.replace(what.from, what.to)
 	rewrites := e.mayRewrite && replaced
-	renews := replaced || first && (was == 0 || e.isFrame == nil || !e.isFrame(string(n.Record().Name)))
+	renews := replaced || first && (was == 0 || c.isFrame == nil || !c.isFrame(string(n.Record().Name)))
 	renews = empties || renews && !e.refused
 	e.mayRewrite, e.refused, n.unclosed = e.mayRewrite && !rewrites, e.refused && !renews, true
 	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites, ch.Renews || renews
@@ -88,10 +86,10 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 
 // noteRefusalLocked leaves a file unfinished if an error is the refusal of a change, since its writer may close it all the same.
 func (f *File) noteRefusalLocked(err error) {
-	n, e := f.inode, &f.editing
+	c, n, e := f.committer, f.inode, &f.editing
 	// These refuse a whole handle. Unless that has begun, the file may be another writer's.
 	isStopped := errors.Is(err, errTaskFailed) || errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EBUSY)
-	if (isRefusal(err) || isStopped && f.writes > 0) && !e.refused && f.writable && f.checkLocked() == nil && (e.counts == nil || e.counts(string(n.Record().Name))) {
+	if (isRefusal(err) || isStopped && f.writes > 0) && !e.refused && f.writable && f.checkLocked() == nil && (c.counts == nil || c.counts(string(n.Record().Name))) {
 		e.refused = true
 		f.beginAbandonLocked()
 	}

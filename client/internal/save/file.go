@@ -134,15 +134,17 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 // them and all before them, and gives up the lease. The handle stays usable,
 // and another thread may be writing through it, so a write() that may continue is not ended.
 // Its error does not count as the report of a loss.
-func (f *File) Flush(ctx context.Context) error {
+//
+// isOfCopy says that the descriptor is one that another process has inherited, so that the file is probably still open.
+func (f *File) Flush(ctx context.Context, isOfCopy bool) error {
 	f.committer.mu.Lock()
 	defer f.committer.mu.Unlock()
+	f.inode.unclosed = f.inode.unclosed && (isOfCopy || !f.writable)
 	defer f.committer.lostLocks.noteFlush(f)
 	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostMappedWritesLocked(false)))
 }
 
 func (f *File) flushLocked(ctx context.Context) error {
-	f.inode.unclosed = f.inode.unclosed && !f.writable
 	if err := f.checkSurelyLocked(ctx); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
 		return err
 	}
@@ -195,6 +197,7 @@ func (f *File) closeLocked(ctx context.Context) error {
 		f.inode.unfinished = false // This close is known to be the last, so it needs no mark.
 	}
 	c.session.log.EndSplitWrite(f)
+	f.inode.unclosed = f.inode.unclosed && !f.writable
 	err := f.flushLocked(ctx)
 	if unlocking := f.dropLocksLocked(ctx); err == nil {
 		err = unlocking

@@ -46,6 +46,8 @@ type InodeState struct {
 	Committed             tree.InodeState
 	Overtaken, Mark       uint64
 	Unfinished, Contended bool
+	Restarts              uint64
+	Unclosed              bool
 	Lent                  bool // The kernel may have pages of it, and the session its lease.
 }
 
@@ -59,12 +61,22 @@ type FileState struct {
 	Writes, WrittenBackAt           uint64
 	Receiving                       []Reservation
 	Locks                           []Lock // Without their kinds, which only the shard needs.
+	Editing                         EditingState
+}
+
+// EditingState is what a handle has done to its file, as far as a verdict on a frame depends on that.
+type EditingState struct {
+	Left                                  [][2]uint64
+	Created, Changed, MayRewrite, Refused bool
+	Restarts                              uint64
+	Writer                                []uint32 // It has at most one, since a gob cannot tell a pointer to 0 from nil.
 }
 
 // TaskState is that of a Task.
 type TaskState struct {
 	Failed, Barred, Ended, Spoilt bool
 	Take                          TakeTask
+	Sizes                         map[uint64]uint64
 }
 
 // MayFreezeLocked returns what will keep the Committer from being handed over until somebody acts, or nil.
@@ -143,14 +155,37 @@ func (c *Committer) SaveFileLocked(f *File) (FileState, InodeState) {
 		Writable: f.writable, Mappable: f.mappable, Synchronous: f.synchronous,
 		OpenedAt: f.openedAt, Opened: f.opened, SessionsLost: f.sessionsLost, Users: f.users,
 		Heard: f.heard, IsMapper: slices.Contains(n.mappers, f), Process: f.process, Writes: f.writes, Receiving: f.receiving,
-		WrittenBackAt: f.writtenBackAt,
+		WrittenBackAt: f.writtenBackAt, Editing: f.saveEditing(),
 	}
 	for _, r := range n.locks.held {
 		if r.file == f {
 			saved.Locks = append(saved.Locks, Lock{Start: r.start, End: r.end, Flock: r.owner.flock, Owner: r.owner.number})
 		}
 	}
-	return saved, InodeState{n.Save(), n.overtaken, n.mark, n.unfinished, n.contended, n.lent.any}
+	return saved, InodeState{n.Save(), n.overtaken, n.mark, n.unfinished, n.contended, n.restarts, n.unclosed, n.lent.any}
+}
+
+func (f *File) saveEditing() EditingState {
+	e := &f.editing
+	saved := EditingState{Created: f.created, Changed: e.changed, MayRewrite: e.mayRewrite, Refused: e.refused, Restarts: f.restarts}
+	for _, s := range e.left {
+		saved.Left = append(saved.Left, [2]uint64{s.from, s.to})
+	}
+	if f.writer != nil {
+		saved.Writer = []uint32{*f.writer}
+	}
+	return saved
+}
+
+func (f *File) restoreEditing(saved EditingState) {
+	f.created, f.restarts = saved.Created, saved.Restarts
+	f.editing = editing{changed: saved.Changed, mayRewrite: saved.MayRewrite, refused: saved.Refused}
+	for _, s := range saved.Left {
+		f.editing.left = append(f.editing.left, span{s[0], s[1]})
+	}
+	if len(saved.Writer) > 0 {
+		f.writer = &saved.Writer[0]
+	}
 }
 
 // RestoreFileLocked follows RestoreLocked.
@@ -162,6 +197,7 @@ func (c *Committer) RestoreFileLocked(id tree.ID, saved FileState) *File {
 		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes, receiving: saved.Receiving,
 		writtenBackAt: saved.WrittenBackAt,
 	}
+	f.restoreEditing(saved.Editing)
 	f.countReceiver(1)
 	n.handles++
 	if f.fencedLocked() {
@@ -183,7 +219,7 @@ func (c *Committer) RestoreFileLocked(id tree.ID, saved FileState) *File {
 func (c *Committer) RestoreInodeLocked(id tree.ID, saved InodeState) error {
 	n := c.tree.Inode(id)
 	n.overtaken, n.mark, n.unfinished, n.contended = saved.Overtaken, saved.Mark, saved.Unfinished, saved.Contended
-	n.lent.any = saved.Lent
+	n.restarts, n.unclosed, n.lent.any = saved.Restarts, saved.Unclosed, saved.Lent
 	return n.Restore(saved.Committed)
 }
 
@@ -210,14 +246,14 @@ func (c *Committer) ResumeLocked(log writelog.State, files []*File) (listed <-ch
 	return done
 }
 
-// StateOfTask needs no lock.
+// StateOfTask needs Committer.mu.
 func StateOfTask(t *Task) TaskState {
-	return TaskState{t.Failed(), t.barred.Load(), t.Ended(), t.spoilt.Load(), t.Take}
+	return TaskState{t.Failed(), t.barred.Load(), t.Ended(), t.spoilt.Load(), t.Take, t.sizes}
 }
 
 // RestoreTask undoes StateOfTask.
 func RestoreTask(saved TaskState) *Task {
-	t := &Task{Take: saved.Take}
+	t := &Task{Take: saved.Take, sizes: saved.Sizes}
 	t.spoilt.Store(saved.Spoilt)
 	t.failed.Store(saved.Failed)
 	t.barred.Store(saved.Barred)

@@ -25,7 +25,7 @@ func (all *Exits) Watch(process uint32) *Exit {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	e := all.watched[process]
-	if e == nil || e.isReaped() {
+	if e == nil || e.IsReaped() {
 		fd, err := unix.PidfdOpen(int(process), 0)
 		if err != nil {
 			return nil
@@ -53,7 +53,8 @@ func (all *Exits) Forget(e *Exit) {
 	}
 }
 
-func (e *Exit) isReaped() bool { return errors.Is(unix.PidfdSendSignal(e.fd, 0, nil, 0), unix.ESRCH) }
+// IsReaped reports whether the process has ended, and its parent has been told.
+func (e *Exit) IsReaped() bool { return errors.Is(unix.PidfdSendSignal(e.fd, 0, nil, 0), unix.ESRCH) }
 
 // askEnd is replaced by tests.
 var askEnd = unix.IoctlPidfdInfo
@@ -63,7 +64,7 @@ var askEnd = unix.IoctlPidfdInfo
 func (e *Exit) MayBeKilled() bool {
 	const signalBits = 0x7f
 	dies := DiesOfSignal(e.Process)
-	if !e.isReaped() { // So its id has been its own all along.
+	if !e.IsReaped() { // So its id has been its own all along.
 		return dies
 	}
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
