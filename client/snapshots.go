@@ -54,6 +54,12 @@ func (s Snapshot) OriginOf(dir uint64) uint64 {
 	return hash.Sum64() | 1
 }
 
+// IdentityBits are those of an origin that tell snapshots apart. The others say how a copy was made.
+const IdentityBits = 1<<48 - 1
+
+// IdentityOf is the part of OriginOf that a snapshot shares with all its copies.
+func (s Snapshot) IdentityOf(dir uint64) uint64 { return s.OriginOf(dir) & IdentityBits }
+
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	if snapshot.GetSequence() != 0 && snapshot.GetDir() == 0 {
 		return Snapshot{Sequence: snapshot.Sequence, Withheld: true}
@@ -141,6 +147,10 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 // DeleteSnapshot deletes one of a directory's own snapshots. One that is held gives EPERM.
 // It takes a supervisor's credential, unless the snapshot reserves its directory.
 func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) error {
+	return c.deleteSnapshot(ctx, dir, name, nil)
+}
+
+func (c *Client) deleteSnapshot(ctx context.Context, dir Node, name string, expected *pb.Whereabouts) error {
 	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
 		if _, err := c.findSnapshot(ctx, dir, name); err != nil {
 			return err
@@ -151,7 +161,9 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 	token := c.tree.Cache().SurrenderSnapshotName(dir.Ino, name)
 	c.mu.Unlock()
 	reply, err := c.withTicket(ctx, dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
-		request := &pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Sequence: expectedSequence(ctx), Surrendered: token}
+		request := &pb.DeleteSnapshotRequest{
+			Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Sequence: expectedSequence(ctx), Surrendered: token, Whereabouts: expected,
+		}
 		reply, err := ask(ctx, c, wire.DeleteSnapshot, realm.Timeline, request)
 		if errors.Is(err, syscall.EACCES) { // A client does not know its role. The first refusal says best what that lacks.
 			if reply, err := ask(ctx, c, wire.DeleteMarker, realm.Timeline, request); err == nil || errors.Is(err, syscall.ENOENT) {

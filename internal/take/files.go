@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // atOnce is how many files or listings are worked on at a time. Each mostly waits for a server.
@@ -22,8 +23,9 @@ const atOnce = 16
 type file struct {
 	control.File
 	*part
-	frame int64
-	path  string
+	frame   int64
+	path    string
+	isTwice bool // It is a negative frame, and exists under both its names.
 }
 
 // look returns the files of a part, in no order.
@@ -32,23 +34,55 @@ func (s Reader) look(p *part) ([]file, error) {
 	for i, frame := range p.frames {
 		files[i] = file{part: p, frame: frame, path: p.path(frame)}
 	}
+	if err := s.fill(files); err != nil || len(files) == 0 || p.frames[0] >= 0 {
+		return files, err
+	}
+	return files, s.lookAtOtherNames(p, files)
+}
+
+// lookAtOtherNames gives each negative frame the one of its two names that exists.
+func (s Reader) lookAtOtherNames(p *part, files []file) error {
+	var others []file
+	byFrame := map[int64]*file{}
+	for i, f := range files {
+		if other := p.take.home + frames.Output(p.Pattern).OtherPath(f.frame); other != f.path {
+			others, byFrame[f.frame] = append(others, file{part: p, frame: f.frame, path: other}), &files[i]
+		}
+	}
+	err := s.fill(others)
+	for _, other := range others {
+		if f := byFrame[other.frame]; f.Ino != 0 {
+			f.isTwice = other.Ino != 0
+		} else if other.Ino != 0 {
+			*f = other
+		}
+	}
+	return err
+}
+
+// fill sorts some files by their paths, which must differ, and lists them.
+func (s Reader) fill(files []file) error {
 	slices.SortFunc(files, func(a, b file) int { return strings.Compare(a.path, b.path) })
 	for rest := files; len(rest) > 0; {
 		dir, _ := path.Split(rest[0].path)
 		var names []string
-		for len(names) < len(rest) && strings.HasPrefix(rest[len(names)].path, dir) {
-			names = append(names, rest[len(names)].path[len(dir):])
+		for _, f := range rest {
+			in, name := path.Split(f.path)
+			if in != dir {
+				break
+			}
+			names = append(names, name)
 		}
 		found, err := s.source.Files(dir, names)
 		if err != nil && !isAbsent(err) {
-			return nil, err
+			return err
 		}
 		for i := range found {
 			rest[i].File = found[i]
 		}
 		rest = rest[len(names):]
 	}
-	return files, nil
+	return nil
 }
 
 func (s *Shot) inDir(way string, use func(*os.File) error) error {
@@ -87,6 +121,7 @@ type Fault string
 const (
 	Missing     Fault = "missing"
 	NotAFile    Fault = "not a regular file"
+	Twice       Fault = "there twice, with the minus counted as a digit and without"
 	Empty       Fault = "empty"
 	Unfinished  Fault = "being written, and not accepted"
 	Outside     Fault = "written outside any take"
@@ -97,6 +132,7 @@ const (
 	OtherStep   Fault = "last written by another step"
 	NotAccepted Fault = "not accepted"
 	OtherShape  Fault = "of another size or with other channels than the rest"
+	UsualShape  Fault = "of the commonest size and channels, which may be the wrong ones"
 )
 
 // These take a look at its contents, or at what a task has done.
@@ -106,17 +142,23 @@ const (
 	Unchecked Fault = "left by a task or a process that did not succeed, in a format that cannot be checked"
 	Rival     Fault = "written by another task meanwhile"
 	Linked    Fault = "a hard link to another frame"
+	Outdated  Fault = "outdated"
 )
 
 func (f file) isAccepted() bool {
-	return f.IsRegular && !f.Dirty && f.Acceptance.Receipt == f.take.receipt(f.path)
+	return f.IsRegular && !f.Dirty && !f.isTwice && f.Acceptance.Receipt == f.receipt()
 }
+
+// receipt returns the one that it has once its take has accepted it.
+func (f file) receipt() uint64 { return f.take.receipt(f.path[len(f.take.home):]) }
 
 // faultOfKind returns why nobody could accept the file, or "".
 func (f file) faultOfKind() Fault {
 	switch {
 	case f.Ino == 0:
 		return Missing
+	case f.isTwice:
+		return Twice
 	case !f.IsRegular:
 		return NotAFile
 	case f.Dirty || f.Unfinished && !f.Abandoned:

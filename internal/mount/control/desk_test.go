@@ -42,8 +42,8 @@ func (visitor) SetHoldOf(uint32, string, uint64, bool) error           { return 
 func (visitor) AddSchedule(client.Schedule) (client.Schedule, error)   { return client.Schedule{}, nil }
 func (visitor) RemoveSchedule(uint64) error                            { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)           { return client.Schedule{}, nil }
-func (visitor) SetAbandoned(string, bool) error                        { return nil }
-func (visitor) SetHistory(string, client.History) error                { return nil }
+func (visitor) SetAbandoned(string, uint64, bool) error                { return nil }
+func (visitor) SetHistory(string, uint64, client.History) error        { return nil }
 func (visitor) Probe(string, uint64) error                             { return nil }
 func (visitor) GivenUp(string) (bool, error)                           { return false, nil }
 func (visitor) Warm(string, uint64) (uint64, error)                    { return 0, nil }
@@ -165,6 +165,7 @@ func (visitor) BeginTask([]uint64, TaskOptions) (uint64, string, error) { return
 func (visitor) Pin(uint64, uint64, []uint64) (Pinned, error)            { return Pinned{}, syscall.ENOSYS }
 func (visitor) NewView(uint64, string, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error               { return syscall.ENOSYS }
+func (visitor) Opened(uint64, string, int) ([]Opened, error)            { return nil, syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                         { return Verdict{}, syscall.ENOSYS }
 
 func (visitor) Past(uint64, uint64, uint64, int) ([]client.Snapshot, bool, error) {
