@@ -54,7 +54,7 @@ The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the
 **Cost** In a trial of direct reads alone, a warm render task went from 760 to 920 ms, a cached 4 KiB read from 1.5 to 75 µs, and large reads from 4.6 to 1.9 GB/s.
 Each `mmap` of a live file, and so each start of a program, drops that file's pages. The last page of a file that has shrunk takes a few lookups more, and a write to the file, or word of its growing
 again, can then wait 250 ms. A mount that cannot reach its own directory, as after `umount -l`, goes by an estimate of the kernel's size, and gives a last page regardless, so zeros and ESTALE are likelier there.
-Direct reads also bring [one new bug](limits/bug-mount-asynchronous-read-ends-early.md) and [widen another](limits/bug-mount-read-into-mapping-lost.md). Both are far rarer than this one, which was worse.
+Direct reads also bring [one new bug](limits/bug-mount-asynchronous-read-ends-early.md) and [widen another](bug-mount-read-into-mapping-lost.md). Both are far rarer than this one, which was worse.
 
 **What is left** If a thread is preempted at one spot in the kernel while `sendfile` or `splice` takes the last page of a file, and the file grows meanwhile, the copy can get zeros up to the end of that page. So can a `read` before Linux 6.6, or of a file that is mapped for writing on that machine. Publish by renaming.
 

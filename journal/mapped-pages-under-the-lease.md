@@ -36,7 +36,7 @@ The mount keeps a checksum of each page. A write-back of a page that has been wi
 Beside six processes on three mounts that wrote to the same pages, on a crowded machine, a remount took 6 to 20 s without that, and 0.1 to 7 s with it. No call waited for over 0.5 s.
 Always giving way left drops stuck behind the pages of held fills, and never giving way while a `write` may be unfinished gained nothing.
 
-A first draft dropped all mapped pages after a remount. That would have exposed [reads into a mapping](limits/bug-mount-read-into-mapping-lost.md) to each upgrade.
+A first draft dropped all mapped pages after a remount. That would have exposed [reads into a mapping](bug-mount-read-into-mapping-lost.md) to each upgrade.
 
 ## What it costs
 

@@ -25,7 +25,7 @@ A flush runs the write-backs beside the poll. Inside it, two mounts whose write-
 ## How the mount gets the pages
 
 It opens the file through [its private copy](private-copy.md), and calls `sync_file_range`. If it cannot, it drops the pages, which writes them back first. That replaced a search of `/proc/PID/map_files`,
-and three time limits after which a change went on without the mapped writes. Dropping is only the fallback, since the pages must be read again, and [a read into one can be lost](limits/bug-mount-read-into-mapping-lost.md).
+and three time limits after which a change went on without the mapped writes. Dropping is only the fallback, since the pages must be read again, and [a read into one can be lost](bug-mount-read-into-mapping-lost.md).
 
 `FUSE_NOTIFY_RETRIEVE` could read pages even during their file's truncation. It was not built. As we remember the kernel's source, older ones also hand over a page that has yet to be filled, whose bytes would then pass for mapped writes.
 A retrieved page could also overtake an older write-back of it.

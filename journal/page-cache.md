@@ -62,7 +62,7 @@ Crowds of 2 to 24 readers on Linux 7.3, on four or six cores of an overloaded ma
 | This mount's saves of 1.2 MB, through cached handles (16 s) | 12 of 24,422 | 0 of 23,106 |
 | This mount's truncations, `sendfile` | 0 of 3,024 | 0 of 3,100 |
 
-None had an error. In the row of this mount's saves, the writer's handle [has become cached too](limits/bug-mount-read-into-mapping-lost.md), which may be all of that gain.
+None had an error. In the row of this mount's saves, the writer's handle [has become cached too](bug-mount-read-into-mapping-lost.md), which may be all of that gain.
 Otherwise the old guess seldom failed, and these runs show only that nothing was lost with it. The tests against a toy kernel hold threads up for an hour, which it could not survive.
 One wrong answer went too: after a cached write and another mount's truncation, `lseek(SEEK_END)` gave the old end ("a seek after a cached write" in `TestAnOpenFileFollowsAnotherMountsTruncation`).
 

@@ -1618,7 +1618,7 @@ Entries above cover these 47 only by their kind. A second reader (a model) compa
 | **Marked as known bugs then, so they demanded nothing, and with no successor** | |
 | `TestAClientWhoseClocksHaveStoppedReadsNothingOld` | It showed [a limit](limits/bug-hidden-hypervisor-gets-leases.md) of `--read-leases`. |
 | `TestAShardOfTheFirstReleasesCanTellARecoveryOfItsRollback` | It showed [a limit](bug-first-releases-torn-rollback-is-unnoticed.md). |
-| `TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages` | It showed [a limit](limits/bug-mount-read-into-mapping-lost.md). |
+| `TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages` | It showed [a limit](bug-mount-read-into-mapping-lost.md). |
 | `TestAWriterThatDiesAfterItsUnmappingLeavesItsFileFinished` | It demanded [a guess](fixed/bug-crash-after-munmap-spoils-a-finished-frame.md). The report now says only that the writer died. |
 | `TestAMirrorOfTheLastReleaseWaitsForASnapshotThatIsBeingChecked` | That release was of level 2, which `TestEndsConnectIfTheirLevelsOverlap` shuts out. |
 | **Gone with their code** | |
@@ -1797,3 +1797,7 @@ The two tests in `inodes/dead_test.go` keep their stories and demands, and now n
 
 `TestOnlyLeftoversOfACopyAreRemovedUnasked` demanded that `.realmfs-sync-1` be removed unasked, which was [the bug](fixed/bug-sync-removes-names-like-its-own.md). It now plants a name that the copier
 itself makes, demands that this goes, and that three names like it stay. "Each kind of loss can be undone" no longer overlooks temporary names in the snapshot.
+
+## Planted bugs that follow level 5
+
+`library-close-does-not-wait`, `new-owner-is-not-shown` and `take-inputs-move-on` have new lines of context, and plant the same mistakes. They were not run.

@@ -6,9 +6,16 @@ A few of these turned out to be no bugs.
 - [A page of names mixed two states](bug-a-page-of-names-mixed-two-states.md)
 - [Accepting a forced recovery left the cluster without any backup](bug-accepted-recovery-expires-the-last-backup.md)
 - [Any local user could keep the nodes of a stopped cluster from starting](bug-access-any-user-keeps-a-node-from-starting.md)
+- [A line in a take's declaration replaces root's software in everybody's tasks](bug-access-declaration-replaces-roots-software.md)
+- [A store through a mapping is credited to whoever mapped the file last](bug-access-mapped-write-is-credited-to-the-last-mapper.md)
 - [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md)
 - [With `realmfs pin --live`, a user changes and deletes files of a read-only volume](bug-access-pin-writes-to-a-read-only-volume.md)
 - [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md)
+- [A refused `take cancel` ends the take for good, and the audit has no line of it](bug-access-refused-cancel-ends-a-take-unrecorded.md)
+- [Root's task of a take gives mode 777 to any file that a user's link names](bug-access-roots-take-task-follows-a-link-to-chmod.md)
+- [`take begin` opens its directories to people who may not write in the shot](bug-access-take-opens-its-directories-to-the-wrong-group.md)
+- [A take shows a limited credential what was deleted from a shot before it was handed over](bug-access-take-shows-a-vendor-the-past-of-a-moved-shot.md)
+- [Any user reads a take's input that lies behind a directory closed to her](bug-access-take-shows-an-input-behind-a-closed-directory.md)
 - [A remount let go of the lease over dirty mapped pages](bug-admin-remount-lets-go-of-dirty-mapped-pages.md)
 - [The upgrade's `remount` failed a mapping whose page another mount had written](bug-admin-upgrading-remount-fails-mapped-writes.md)
 - [Announcements kept a write lease that had been recalled or voided](bug-announcements-keep-a-lease.md)
@@ -25,7 +32,9 @@ A few of these turned out to be no bugs.
 - [A diff from a newer snapshot to an older one calls the wrong file changed](bug-check-backward-diff-blames-the-wrong-file.md)
 - [While a rename waits for the servers, `..` in a moved directory fails with ESTALE](bug-check-dotdot-fails-during-an-outage.md)
 - [On a full cluster, one write to a mapped file held up every change of its mount, deletions included](bug-check-full-cluster-holds-up-deleting.md)
+- [`link` and `setxattr` are judged by the mode from before another mount's `chmod`](bug-check-link-is-judged-by-an-old-mode.md)
 - [Opening a name that always existed gave ESTALE while another mount moved the file](bug-check-open-of-moved-file-gives-estale.md)
+- [A descriptor with `O_PATH` refuses a file's new owner, with no limit of time](bug-check-path-descriptor-keeps-the-old-owner.md)
 - [A forced recovery on the latest disks repeats a whole rollback, and takes later saves out of the shot](bug-check-recovery-on-latest-disks-undoes-saves.md)
 - [Two mounts' plain writes cost other programs their mapped writes](bug-check3-plain-writes-cost-a-bystander-its-mapped-write.md)
 - [A cut between two crews got a sound mount fenced](bug-check5-cut-between-crews-fences-a-sound-mount.md)
@@ -45,6 +54,12 @@ A few of these turned out to be no bugs.
 - [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md)
 - [`sync` without `--delete` removed a file that was saved at the destination during the run](bug-client-sync-deletes-a-file-saved-meanwhile.md)
 - [`go test ./client` hung once](bug-client-tests-hung-once.md)
+- [A frame that is written once is refused as "written again", if its writer has started a child](bug-client2-child-process-makes-a-frame-written-again.md)
+- [After a remount, a file whose writer is killed, or was refused a write, is called complete](bug-client2-remount-finishes-a-dead-writers-frame.md)
+- [After a remount, whole frames are refused for good](bug-client2-remount-spoils-whole-frames.md)
+- [restic-snapshot backed up old bytes if the earlier snapshot was deleted while it compared](bug-client2-restic-keeps-old-bytes-if-the-earlier-snapshot-goes.md)
+- [The gateway answered a copy within the share before it was confirmed](bug-client2-samba-copy-is-answered-before-it-is-confirmed.md)
+- [`truncate` by path clears a dead writer's mark, and half a file is called complete](bug-client2-truncate-by-path-finishes-a-dead-writers-frame.md)
 - [A call waits for as long as its mount's wall clock has been set back](bug-clock-set-back-holds-a-call.md)
 - [Leaders whose clocks disagreed used up a schedule's hourly and daily places](bug-clocks-use-up-a-schedules-places.md)
 - [A clone that takes a removed shot's name is safe without its pass](bug-clone-in-a-removed-shots-place-forgets-its-pass.md)
@@ -56,10 +71,20 @@ A few of these turned out to be no bugs.
 - [A task that read in its renamed live directory unmounted what others had there](bug-connector-displaced-task-unmounts-for-everybody.md)
 - [A task that wrote its open frame in a replaced live directory exited with 0](bug-connector-frame-in-a-replaced-live-directory-exits-0.md)
 - [The library's `Link` missed a name that was replaced](bug-connector-library-link-misses-a-replaced-name.md)
+- [On a limited node, a strict task is refused a texture and succeeds](bug-connector-limited-nodes-strict-task-passes-over-a-refusal.md)
 - [After a reset, a program whose mapping had kept its lock went on without it](bug-connector-mapped-lock-holder-passes-a-reset.md)
 - [`getxattr` gives the former ACL of a mount's top or a `--live` directory](bug-connector-mount-point-keeps-an-old-acl.md)
+- [Inside another task, a strict task is refused a texture and succeeds](bug-connector-nested-strict-task-passes-over-a-refusal.md)
+- [A rollback does not fail a task that has made its inner live directory anew](bug-connector-rollback-misses-a-task-that-remade-its-directory.md)
 - [`chmod -R g+s` made a mirror send every file again](bug-connector-setgid-resends-every-file.md)
+- [A strict task finds no `.snap` in its input, and succeeds without its texture](bug-connector-strict-task-finds-no-snap-and-succeeds.md)
+- [A strict task's user may not pass a directory above its input, and the task succeeds](bug-connector-strict-task-passes-over-a-closed-way.md)
+- [A strict task is refused a snapshot in its live directory, and succeeds](bug-connector-strict-task-passes-over-a-refused-snapshot.md)
+- [A strict task cannot read its texture while its credential has expired, and succeeds](bug-connector-strict-task-passes-over-an-expired-credential.md)
 - [In a container, `sync` gave an unmapped owner's file to nobody](bug-connector-sync-gives-unmapped-files-to-nobody.md)
+- [A task whose frame is redirected loses it to a rollback, and exits with 0](bug-connector-task-loses-its-redirected-frame-and-exits-0.md)
+- [A task pins what is left of a version that a publish has just replaced](bug-connector-task-pins-a-version-that-is-being-removed.md)
+- [A task with two volumes of one mount outlives a rollback, and exits with 0](bug-connector-task-with-two-volumes-outlives-a-rollback.md)
 - [The console followed a swapped directory, under another's path](bug-console-follows-a-swapped-directory.md)
 - [The console's list gave a false all-clear](bug-console-list-gives-a-false-all-clear.md)
 - [The console carried a snapshot over from one view into another](bug-console-mixes-two-views.md)
@@ -80,11 +105,16 @@ A few of these turned out to be no bugs.
 - [One huge empty file stalled a mirror](bug-copy-sparse-file-stalls-the-mirror.md)
 - [`sync --delete` destroyed its source if that was named through a second mount](bug-copy-sync-deletes-its-own-source.md)
 - [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md)
+- [A long rollback shows the directory's restored mode over the files that it removes](bug-core-long-rollback-shows-new-mode-over-old-files.md)
 - [One mount in one shot passed a quota on files](bug-core-one-mount-overshoots-a-file-quota.md)
 - [While the metas are away, SIGTERM does not end a `realmfs pin` that is starting](bug-core-pin-ignores-term-in-an-outage.md)
+- [A purge emptied a directory that had been moved out of its tree](bug-core-purge-empties-a-directory-moved-out-of-it.md)
+- [A purge removed a frame that was saved while it ran, and reported success](bug-core-purge-removes-a-frame-saved-meanwhile.md)
 - [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md)
 - [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md)
 - [A used `--id` reports a rollback to another snapshot as done, if the two snapshots have one name](bug-core-used-id-reports-a-rollback-never-made.md)
+- [A take accepts a file that another run has emptied under its writer](bug-core2-take-accepts-a-frame-emptied-under-its-writer.md)
+- [A take is safe with a PNG that is the head of a killed run on the tail of another](bug-core2-take-accepts-a-png-spliced-from-two-runs.md)
 - [A writer that dies just after its `munmap` leaves its finished frame unfinished](bug-crash-after-munmap-spoils-a-finished-frame.md)
 - [Half a second take is safe if tasks have crashed](bug-crashed-tasks-hide-half-a-take.md)
 - [A snapshot that an operator had deleted returned after a recovery, with files that nobody could read](bug-deleted-rescue-snapshot-returns.md)
@@ -106,10 +136,12 @@ A few of these turned out to be no bugs.
 - [A false report of a store stalled the timeline's leader](bug-false-report-stalls-the-timeline.md)
 - [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md)
 - [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md)
+- [Through a bind mount, a take's task reads its input live](bug-field-bind-mount-shows-a-task-live-inputs.md)
 - [`snapshot delete --match '[!a]*'` deleted exactly the snapshots that the pattern excludes](bug-field-delete-match-deletes-the-opposite.md)
 - [With a directory for each frame, a pass that has lost every frame is not missed](bug-field-frame-directories-hide-a-lost-pass.md)
 - [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md)
 - [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md)
+- [A fix of over 500 files finds the frames that it keeps absent, and is safe](bug-field-long-fix-finds-the-kept-frames-absent.md)
 - [Two mixed takes are safe if the range has grown between them](bug-field-longer-range-hides-a-mixed-take.md)
 - [A shot that has lost a pass is safe if its first frame has another name](bug-field-one-kept-frame-hides-an-emptied-pass.md)
 - [The wrapper for OpenCue failed every frame of a backward range](bug-field-opencue-backward-range-is-refused.md)
@@ -332,6 +364,7 @@ A few of these turned out to be no bugs.
 - [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md)
 - [A change in the top waited for its own lock, 5 s for each mapped file](bug-mount-change-waits-for-the-top-that-it-has-locked.md)
 - [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md)
+- [A `chmod -R` on one machine unmounts volumes on another](bug-mount-chmod-beside-a-rename-unmounts-volumes.md)
 - [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md)
 - [When a mount was stopped, close gave EINTR for data that was then lost](bug-mount-close-says-eintr-for-lost-data.md)
 - [In a container, a harmless signal makes a stalled fsync and the following close fail](bug-mount-container-fsync-eintr.md)
@@ -367,7 +400,12 @@ A few of these turned out to be no bugs.
 - [A mount by autofs or `x-systemd.automount` hung, and any mount from fstab kept its caller's directory busy](bug-mount-on-demand-hangs.md)
 - [A file that was opened while a write waited got a second inode for good](bug-mount-open-during-a-wait-splits-the-file.md)
 - [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md)
+- [A rename that meets the start of a write makes a snapshot wait for a paused client](bug-mount-raced-rename-makes-a-snapshot-wait.md)
+- [After two mounts race to rename a directory, `..` leads into one that was never its parent](bug-mount-raced-rename-misleads-dotdot.md)
+- [After a raced `rmdir`, a working directory that is full of frames lists as empty](bug-mount-raced-rmdir-empties-a-working-directory.md)
 - [An fsync through another descriptor succeeded, though the mapped stores that it wrote back were refused](bug-mount-readers-fsync-confirms-a-refused-store.md)
+- [On the paths of older kernels, a rename and a write wait for each other for ever](bug-mount-rename-deadlocks-with-a-write-on-old-kernels.md)
+- [Renaming a shared log lets another machine write into the middle of one `write`](bug-mount-rotated-log-splits-an-append.md)
 - [A running program's path said "(deleted)" after another mount had removed a different hard link](bug-mount-running-program-loses-its-path.md)
 - [After a fence, a script that closed its own redirection left a done marker without its frame](bug-mount-shells-close-counts-as-a-report.md)
 - [A reader that mapped a growing file got SIGBUS inside the size that fstat gave it](bug-mount-sigbus-within-fstat-size.md)
@@ -375,7 +413,9 @@ A few of these turned out to be no bugs.
 - [A splice was taken for a part of its thread's next write](bug-mount-splice-taken-for-a-write.md)
 - [Writes under O_DSYNC were undone by a mapping of other bytes](bug-mount-sync-write-lost-beside-mmap.md)
 - [A large `RWF_APPEND` overwrote another mount's bytes, if anybody called `stat` meanwhile](bug-mount-synchronous-append-overwrites-other-mounts-bytes.md)
+- [`truncate` by path lands in the middle of a write that has waited for another mount](bug-mount-truncate-by-path-tears-a-waiting-write.md)
 - [Old contents came back after an open with O_TRUNC](bug-mount-truncated-file-gets-old-bytes-back.md)
+- [An open with `O_TRUNC` lands in the middle of another program's `write`](bug-mount-truncating-open-tears-a-write.md)
 - [Two mappings on one mount lost each other's stores, after another mount had renamed the file](bug-mount-two-mappings-after-rename.md)
 - [A snapshot had half of a write that had waited for the top](bug-mount-wait-for-the-top-cuts-a-write.md)
 - [A write that lengthened a file showed zeros in place of another mount's bytes](bug-mount-write-uncovers-false-zeros.md)
@@ -415,15 +455,26 @@ A few of these turned out to be no bugs.
 - [A backup that was restored a second time took the first restore's seats and shards, and did not start](bug-operator-same-backup-restored-twice-takes-lost-roster.md)
 - [A second restore of one backup emptied the disks of a crew that had been added since the first](bug-operator-second-restore-deletes-a-later-crew.md)
 - [A better disk that had once met the recovered crew was discarded again when it was put back](bug-ops-better-disk-cannot-be-put-back.md)
+- [After a failover a comp cannot go on, though its input was mirrored](bug-ops-comp-cannot-go-on-in-its-mirror.md)
+- [While sync ran, its copy of a mixed shot was approved as complete](bug-ops-copy-of-a-mixed-shot-is-complete-at-first.md)
 - [A crew that was restored alone served, but ignored every later roster](bug-ops-crew-restored-alone-ignores-the-roster.md)
 - [Crews that were restored from different backups served a mixed tree, and called it healthy](bug-ops-crews-restored-from-different-backups.md)
+- [A dry run listed nothing, and the run then changed a range or replaced a file](bug-ops-dry-run-misses-the-range-and-links.md)
+- [After a restart of the mirror, the copy of a complete shot was "written again"](bug-ops-interrupted-copy-is-written-again.md)
 - [After a second restore, stores with live data were refused, and told to empty themselves](bug-ops-live-store-is-told-to-empty-itself.md)
 - [`backup create --keep 1` did not free what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md)
+- [A purge removed up to half of the frames that were saved during it](bug-ops-purge-removes-a-frame-saved-meanwhile.md)
 - [The advised repeat of a revocation revoked the replacement](bug-ops-repeated-revoke-revokes-the-replacement.md)
 - [A restore advised missing data beside a whole backup](bug-ops-restore-advises-missing-data-beside-a-whole-backup.md)
 - [After a restore, `status` waited for a drain that waited for the operator](bug-ops-restored-drain-blames-the-spare.md)
 - [A restore undid a revocation that had succeeded while a recovery awaited acceptance](bug-ops-revocation-undone-by-a-restore.md)
+- [Sending a snapshot failed on a frame that it had yet to copy](bug-ops-send-judges-a-frame-before-its-turn.md)
 - [When the lost disks turned up after a restore, a spare made every meta discard them](bug-ops-spare-makes-returned-disks-unusable.md)
+- [A sync erased the acceptances of frames that it skipped, and kept no snapshot](bug-ops-sync-erases-acceptances-of-skipped-files.md)
+- [A sync that copied nothing made a dead writer's half frame complete](bug-ops-sync-finishes-a-half-frame-that-it-skips.md)
+- [A sync copied half a frame as finished, if its writer began after the directory was listed](bug-ops-sync-misses-a-frame-that-is-begun-meanwhile.md)
+- [The snapshot of a user's sync had directories that the sync had already made writable](bug-ops-sync-snapshot-has-unlocked-directories.md)
+- [After an upgrade, a mirror that still ran dropped every take's acceptances](bug-ops-upgraded-site-mirrors-without-acceptances.md)
 - [An expired backup was restored without a word](bug-ops5-expired-backup-is-restored-without-a-word.md)
 - [A finished upgrade was undone by a restore](bug-ops5-finished-upgrade-is-undone-by-a-restore.md)
 - [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md)
@@ -514,6 +565,7 @@ A few of these turned out to be no bugs.
 - [`clients reset` succeeds, but a client that is silent just then stays stuck](bug-reset-of-a-silent-client-is-dropped.md)
 - [With TLS, a store that restarted while the timeline was down served no reads](bug-restarted-store-needs-the-timeline.md)
 - [`restic forget` kept every backup of `restic-snapshot`](bug-restic-never-forgets-a-backup.md)
+- [A backup by restic brought half a frame back as finished](bug-restic-restores-half-a-frame-as-finished.md)
 - [A diff left out changes that its user could read](bug-restricted-diff-says-no-changes-in-a-readable-directory.md)
 - [A credential that was renewed after its expiry did not get its holds](bug-restricted-late-renewal-strands-holds.md)
 - [In a user namespace, `sync` gave files to another group](bug-restricted-pinned-sync-gives-files-to-another-group.md)
@@ -583,6 +635,7 @@ A few of these turned out to be no bugs.
 - [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md)
 - [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md)
 - [The copy of a mixed take is safe once its frames have been patched](bug-stamped-copy-of-a-mixed-take-is-safe.md)
+- [A cached append that gets no processor can be copied over a store](bug-starved-append-covers-a-store.md)
 - [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md)
 - [A take accepted a frame with an outsider's bytes](bug-step-across-shards-hides-a-writer.md)
 - [The steps of a path repeated their round trips, most of all in a container after a fence](bug-steps-repeat-their-round-trips.md)
@@ -632,7 +685,12 @@ A few of these turned out to be no bugs.
 - [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md)
 - [A stripe was lost if more pieces than it has parity had one bad block each](bug-stripe-lost-to-scattered-bad-blocks.md)
 - [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md)
+- [A task of a fix reads an old frame that the same fix is to replace](bug-studio-fix-builds-on-frames-that-it-replaces.md)
+- [A fix is told that the frames which it keeps do not exist, and is safe without them](bug-studio-fix-cannot-read-the-frames-that-it-keeps.md)
+- [A snapshot of the sequence stops a running take whose input has a snapshot of that name](bug-studio-parents-snapshot-stops-a-running-take.md)
+- [The retry of a killed step works on its frames a second time, and the take is safe](bug-studio-retried-step-grades-frames-twice.md)
 - [The tour in docs/supervisors.md failed at 23:00](bug-studio-supervisors-tour-fails-at-2300.md)
+- [A take pins an asset that is still being copied, and is safe](bug-studio-take-pins-half-a-published-asset.md)
 - [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md)
 - [Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes](bug-suites-garbage-blocks-accepted-writes.md)
 - [Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for](bug-suites-garbage-gives-enospc.md)
@@ -642,6 +700,8 @@ A few of these turned out to be no bugs.
 - [`sync --delete` removed other shows for good](bug-sync-delete-removes-other-shows.md)
 - [Root's `sync` made a user's file setuid root](bug-sync-gives-a-planted-file-setuid.md)
 - [`sync` could link a new file to the copy of a removed one](bug-sync-links-a-reused-inode-number.md)
+- [A sync removed or replaced a file that was saved just after it had compared it](bug-sync-removes-a-save-after-its-comparison.md)
+- [A sync removed any name that began with `.realmfs-sync-`](bug-sync-removes-names-like-its-own.md)
 - [The manual's line of fstab let workers start first, and two spellings were refused](bug-systemd-files-are-misread.md)
 - [A take is safe though its tasks could not run a program](bug-take-is-safe-without-a-refused-program.md)
 - [A take is safe though its tasks could not read a texture](bug-take-is-safe-without-an-unreadable-texture.md)

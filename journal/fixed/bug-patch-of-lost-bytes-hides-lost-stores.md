@@ -4,7 +4,7 @@
 
 **Kind** Lost data, which was not yet confirmed. It breaks S6.
 
-**Seen** By reading [the refusal of such writes](../limits/bug-patch-of-lost-bytes-ends-the-session.md), and then on a real mount. A program stored to a mapping just before the lost bytes, and wrote from there into them under `O_SYNC`.
+**Seen** By reading [the refusal of such writes](../bug-patch-of-lost-bytes-ends-the-session.md), and then on a real mount. A program stored to a mapping just before the lost bytes, and wrote from there into them under `O_SYNC`.
 The write gave EIO. The file then had neither the store nor the write, and `munmap` and `close` succeeded.
 
 **Cause** The kernel copies a cached write over the stores before the mount hears of it. The mount [looks for such stores](../bug-refused-write-loses-the-stores-it-covers.md) before a refusal, but did so only for ENOSPC and EDQUOT.

@@ -4,7 +4,7 @@
 
 **Kind** Hangs and crashes.
 
-**Seen** Suspected by a reader of [the refusal of patches over lost bytes](../limits/bug-patch-of-lost-bytes-ends-the-session.md), before any release had it, and then in a test.
+**Seen** Suspected by a reader of [the refusal of patches over lost bytes](../bug-patch-of-lost-bytes-ends-the-session.md), before any release had it, and then in a test.
 On small stores, and a shard that had given up some version and took 2.5 s to answer, a patch of 2 MiB to a sound file never returned.
 
 **Cause** The same as [with a quota](bug-reservation-ends-during-questions-about-a-quota.md). A write that has reserved room asks about its base again, and a heartbeat gave the unused reservation back meanwhile.

@@ -21,7 +21,7 @@ With two stores paused its commit waits, and the store was lost at the first try
 
 | Option | Verdict |
 |---|---|
-| Make every writing handle direct | Not built. It needs Linux 6.6, and each `mmap` would drop pages [from under a read](../limits/bug-mount-read-into-mapping-lost.md). |
+| Make every writing handle direct | Not built. It needs Linux 6.6, and each `mmap` would drop pages [from under a read](../bug-mount-read-into-mapping-lost.md). |
 | A file with a writable mapping belongs to one mount | Not built. Mounts could no longer take turns at a mapped file, even under a lock. |
 | Rise only once every runnable thread has had a processor | Not built. It misses the setattr, and the marker's own thread can starve too. |
 | **Let the piece tell** | Chosen. It needs no guess about who has the lock. |

@@ -19,10 +19,7 @@
 - [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md)
 - [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md)
 - [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md)
-- [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md)
-- [A write that patches lost bytes costs its whole mount the session](bug-patch-of-lost-bytes-ends-the-session.md)
 - [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md)
-- [A cached append that gets no processor can be copied over a store](bug-starved-append-covers-a-store.md)
 - [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md)
 - [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md)
 - [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md)

@@ -14,7 +14,7 @@
 and has no child, those write-backs do not count against it (`internal/mount/bystanders.go`).
 
 **What that left** A viewer that takes any page fault during the rewrite, or was opened after its start, or that the mount cannot see. It sends the same requests as a second writer of those pages, and the verdict errs on the safe side.
-Sparing it once another mapper has closed well would call a frame of two writers safe after one had died. Its page tables would tell more if the pages were dropped at each open, but that [loses reads into a mapping](bug-mount-read-into-mapping-lost.md).
+Sparing it once another mapper has closed well would call a frame of two writers safe after one had died. Its page tables would tell more if the pages were dropped at each open, but that [loses reads into a mapping](../bug-mount-read-into-mapping-lost.md).
 
 **Cost** An `O_RDWR` open of a file that such a viewer has mapped saves the mount's mapped writes, and waits up to 0.5 s for that.
 

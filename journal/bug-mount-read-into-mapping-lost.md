@@ -11,7 +11,7 @@
 **Fix** While a file is mappable, the kernel is told no new mtime. Callers of `stat` still get it.
 
 The kernel also drops all pages at each `mmap` of a direct handle, and the mount must drop them when another client has changed the file. FUSE tells of neither the `mmap` nor where a read
-goes, so the mount can neither prevent that loss nor see it. Cached handles would avoid the first, at the price of [zeros](../bug-check-read-beside-overwrite-gives-zeros.md) and of cut writes.
+goes, so the mount can neither prevent that loss nor see it. Cached handles would avoid the first, at the price of [zeros](bug-check-read-beside-overwrite-gives-zeros.md) and of cut writes.
 **Direct reads have widened this**: it took an `O_RDWR` descriptor for the source, and now any will do. They widened it to the `mmap` of any reader too. That is undone for
 descriptors that are opened for reading once the mapping is in use: those are cached.
 
@@ -24,7 +24,7 @@ so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a ca
 
 **Test** `TestRacesWithTheKernelsCache` ("a read into a mapping stays beside a stat") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 
-**Cost** Those cached readers can get [zeros](../bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
+**Cost** Those cached readers can get [zeros](bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". A reader's `mmap` lost 4 MB of a 64 MiB copy, and now loses nothing ("and beside a reader's mmap" in `TestRacesWithTheKernelsCache`). A writer's still does.
 Two cures for the rest were rejected untried. A cached source brings the zeros back, since nothing tells at the open where its reads will go. Finding the destination in procfs and writing the bytes there costs two looks for each read, and a wrong guess would damage a file.
@@ -56,7 +56,7 @@ each direct read there now pays for the look, whoever makes it, and before 6.11 
 
 **What is left** A read with `O_DIRECT` from another file system, or from another mount, sends this one no request. An asynchronous read names its buffers nowhere that procfs shows,
 and a caller that the mount cannot trace shows nothing. By `fuse_direct_io` and `fuse_file_mmap`, all that the mount then sees is a write-back like that of an `msync`, so it cannot give an error either.
-Since pages are lent [under the lease](../mapped-pages-under-the-lease.md), another mount that maps the file through `O_RDWR` drops them too, even if it writes nothing.
+Since pages are lent [under the lease](mapped-pages-under-the-lease.md), another mount that maps the file through `O_RDWR` drops them too, even if it writes nothing.
 
 | Weighed, and not built | Why not |
 |---|---|
@@ -67,7 +67,7 @@ Since pages are lent [under the lease](../mapped-pages-under-the-lease.md), anot
 on a busy machine with 3,200 threads (three runs of 50). One SQLite database would stop a node's renders. Remembering the last reader would miss a second one of the same bytes.
 
 **Tried, and taken out: cached handles for every `O_RDWR` open.** The marked test then passed, since no `mmap` drops pages. But a cached write keeps its last page locked while it waits for another mount, so readers get
-[an inode of their own](../fixed/bug-second-inode-of-a-reader.md): `TestAFileThatIsOpenedWhileAWriteWaitsHasOneInode` failed with SIGBUS. A resize would still lose the bytes.
+[an inode of their own](fixed/bug-second-inode-of-a-reader.md): `TestAFileThatIsOpenedWhileAWriteWaitsHasOneInode` failed with SIGBUS. A resize would still lose the bytes.
 
 **Why no fix covers a read that the mount cannot see** Take two runs. In one a program stores to a page. In the other it starts a direct read into that page, which pins it and marks it dirty. In both, the file is then shortened by a later page.
 The kernel sends the same truncation and the same write-back, and drops the page whatever the answers are. In the second run the bytes arrive afterwards, in a page that the file no longer has, and no request follows.
@@ -89,7 +89,7 @@ Nor can the case become a wait or an error. The mount sees the same requests as 
 **Second reader** A model agrees with the limit, but not that nothing could stop the drop at an `mmap`: a cached handle does. That handle must be chosen at the open, which does not say whether a mapping will follow,
 and it would bring false zeros to ordinary reads. A resize drops every page whatever the handle, as `fuse_do_setattr` shows. So each choice needs a fact that FUSE does not give.
 
-A descriptor with `O_APPEND` is [always direct](../appends-past-the-pages.md), so an `mmap` through it drops the pages even if it was opened beside a mapping.
+A descriptor with `O_APPEND` is [always direct](appends-past-the-pages.md), so an `mmap` through it drops the pages even if it was opened beside a mapping.
 
 ## A further attempt
 
@@ -97,7 +97,7 @@ A silent loss is no limit, so this is open again. `TestAnUnseenReadIntoAMappingS
 
 | Rule | Verdict |
 |---|---|
-| Refuse writable shared mappings | [Built](../trials/refusing-shared-mappings.diff), by withholding `FUSE_DIRECT_IO_ALLOW_MMAP`. It is the one switch that FUSE has, and it refuses every shared mapping of a direct handle. Python's read-only `mmap` gave ENODEV, and SQLite in WAL mode could not make a table. Handles for reading could be cached again, with their false zeros, but SQLite would stay broken. |
+| Refuse writable shared mappings | [Built](trials/refusing-shared-mappings.diff), by withholding `FUSE_DIRECT_IO_ALLOW_MMAP`. It is the one switch that FUSE has, and it refuses every shared mapping of a direct handle. Python's read-only `mmap` gave ENODEV, and SQLite in WAL mode could not make a table. Handles for reading could be cached again, with their false zeros, but SQLite would stay broken. |
 | A mapped file belongs to one mount, and others' writes wait and then fail | Not built. The test's first two cases have one mount only, so they would stay. The mount cannot see a mapping end, so the file would be taken until its last `O_RDWR` descriptor is closed, and mounts could no longer share it under a lock. |
 | Hold the drop's write-back until the page is unpinned | Nothing shows a page's pins. `/proc/vmstat` has only the machine's sum. |
 

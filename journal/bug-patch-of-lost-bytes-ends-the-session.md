@@ -12,7 +12,7 @@
 
 **Cause** A write is accepted before any store is asked. One that covers only part of an object needs the rest, and without that it can never be committed.
 By P2 no later write of the client may be committed without it, so the client gives up its session (`client/stage.go`).
-That keeps the promises: [lost-data.md](../../docs/lost-data.md) says that such a write gives EIO, and S22 that no later one succeeds. But nothing said that other files and locks would pay for it.
+That keeps the promises: [lost-data.md](../docs/lost-data.md) says that such a write gives EIO, and S22 that no later one succeeds. But nothing said that other files and locks would pay for it.
 
 **Fix** A write that needs bytes which have been *given up* is refused with EIO before it is accepted. It changes nothing, and its handle, the other files and the locks go on (`client/given_up.go`).
 A shard counts the versions that are given up, and says with each write lease whether it has any. Only then does the client ask about the base of a patch. No store is asked, and a shard without losses gets no question.
@@ -38,7 +38,7 @@ There is a new field in the answer with a lease, and a new key at the shard. Old
 **Attack** By its author: on a real mount, short and long writes under `O_WRONLY`, `O_RDWR`, `O_SYNC` and `O_APPEND` got EIO at once, another open file kept its writes, and a truncating save worked.
 `TestTwoAppendersTakeTurnsBesideALostFile` passes.
 
-A second reader found that the refusal [lost covered stores to a mapping in silence](../fixed/bug-patch-of-lost-bytes-hides-lost-stores.md), which is fixed. These held in the simulation, once each, with the shard's answer held back:
+A second reader found that the refusal [lost covered stores to a mapping in silence](fixed/bug-patch-of-lost-bytes-hides-lost-stores.md), which is fixed. These held in the simulation, once each, with the shard's answer held back:
 after a truncation the patch landed on what was left; after a fence it gave EIO; after a rollback to lost bytes it was accepted, `close` gave ESTALE, and another file was saved.
 When the third piece of a long write was refused, the first two were committed, and nothing waited for more.
 By reading, a lease that a quota makes brief costs at most one more grant, since no object is asked about twice, and only the shard's verdict on the base itself gives EIO.
@@ -55,7 +55,7 @@ A first draft of that test expected the session to end by itself, and hung: whil
 
 ## A further attempt: hold the base
 
-The rule was to accept a patch only once the client holds all of its base, so that it can always write the object whole. It was [built](../trials/holding-a-patchs-base.diff), for write-backs too.
+The rule was to accept a patch only once the client holds all of its base, so that it can always write the object whole. It was [built](trials/holding-a-patchs-base.diff), for write-backs too.
 It passes `TestAPatchCostsNoOtherFileItsWritesJustAfterItsBaseIsLost`, which is expected to fail without it. These are two runs of each, alternating, on four busy cores with three stores:
 
 | | Now | Holding the base |
