@@ -128,7 +128,7 @@ func (s *Shot) draw(r Request, all Takes, shotSpelt string) (_ *Take, err error)
 	case len(r.Inputs) > wire.MaxInputs:
 		return nil, fmt.Errorf("a take may have %d inputs: name directories further up", wire.MaxInputs)
 	}
-	t := &Take{Format: format, Name: r.Name, ID: newID(), Number: 1, Frames: r.Frames, Job: r.Job, Begun: time.Now().UTC(), UID: uint32(os.Geteuid()), Records: true}
+	t := &Take{Format: format, Name: r.Name, ID: newID(), Number: 1, Frames: r.Frames, Job: r.Job, Begun: time.Now().UTC(), UID: uint32(os.Geteuid())}
 	if len(all) > 0 {
 		t.Number = all[len(all)-1].Number + 1
 	}

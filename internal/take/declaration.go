@@ -52,7 +52,6 @@ type Take struct {
 	Begun     time.Time `json:"begun"`
 	UID       uint32    `json:"uid"`
 	Cancelled bool      `json:"cancelled,omitempty"`
-	Records   bool      `json:"records,omitempty"` // It was begun by a release whose tasks record what they read.
 
 	frames []int64 // Ascending.
 	fixed  *Take   // Nil if Fixes is 0, or if that take has gone.

@@ -12,8 +12,25 @@ import (
 // All of a task's frames are outdated once another take's file that it has read has been replaced, removed or
 // cancelled in the tree that is judged. So are those of each task that has built on them.
 
+// staleness is why a task's frames are outdated. It is zero if they are not.
+type staleness struct {
+	why string
+	// isCertain says that a record shows it, so that the task would only read the same again.
+	isCertain bool
+}
+
+// compare puts the certain ones first.
+func (s staleness) compare(other staleness) int {
+	if s.isCertain == other.isCertain {
+		return cmp.Compare(s.why, other.why)
+	} else if s.isCertain {
+		return -1
+	}
+	return 1
+}
+
 // outdated returns why, for each of some tasks whose frames are.
-func (t *tree) outdated(ctx context.Context, writers []writer) (map[writer]string, error) {
+func (t *tree) outdated(ctx context.Context, writers []writer) (map[writer]staleness, error) {
 	records, err := t.records(ctx, writers)
 	if err != nil {
 		return nil, err
@@ -22,7 +39,7 @@ func (t *tree) outdated(ctx context.Context, writers []writer) (map[writer]strin
 	if err != nil {
 		return nil, err
 	}
-	why, unrecorded, builders := map[writer]string{}, map[*Take]string{}, map[writer][]writer{}
+	why, unrecorded, builders := map[writer]staleness{}, map[*Take]string{}, map[writer][]writer{}
 	for w, r := range records {
 		var fault string
 		if r != nil {
@@ -39,13 +56,13 @@ func (t *tree) outdated(ctx context.Context, writers []writer) (map[writer]strin
 		if err != nil {
 			return nil, err
 		} else if fault != "" {
-			why[w] = fault
+			why[w] = staleness{fault, r != nil}
 		}
 	}
-	byReason := func(a, b writer) int { return cmp.Compare(why[a], why[b]) } // So that each look gives the same one.
+	byReason := func(a, b writer) int { return why[a].compare(why[b]) } // So that each look gives the same one.
 	for pending := slices.SortedFunc(maps.Keys(why), byReason); len(pending) > 0; pending = pending[1:] {
 		for _, builder := range builders[pending[0]] {
-			if why[builder] == "" {
+			if why[builder].why == "" {
 				why[builder], pending = why[pending[0]], append(pending, builder)
 			}
 		}

@@ -17,13 +17,13 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-// Each task leaves a record of what it has read, whether or not it succeeds. The stamps of its frames lead there:
+// Each task leaves a record of what it has read, whether or not its command succeeds. The stamps of its frames lead there:
 //
 //	SHOT/.takes/.reads/TAKE-TASK        JSON of type reads. The names are the two ids, in 16 hexadecimal digits each.
 //	SHOT/.takes/.reads/TAKE-TASK.none   Empty. The task has read nothing that can outdate it.
 //
-// A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount was replaced
-// meanwhile, or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
+// A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount has failed it
+// or was replaced meanwhile, or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
 
 const (
 	readsDir = Declarations + "/.reads"
@@ -131,19 +131,26 @@ type recording struct {
 	sync.WaitGroup
 	writer
 
-	shot        *Shot
-	tell        func(format string, args ...any)
-	undelivered error // See readsOf.
+	shot    *Shot
+	tell    func(format string, args ...any)
+	opened  []control.Opened
+	isKnown bool
 }
 
-func (r *recording) begin(opened []control.Opened) {
-	var all reads
-	all, r.undelivered = r.shot.readsOf(r.take, opened)
+func (r *recording) note(opened []control.Opened) { r.opened, r.isKnown = opened, true }
+
+// begin returns the error of readsOf.
+func (r *recording) begin() error {
+	if !r.isKnown {
+		return nil
+	}
+	all, undelivered := r.shot.readsOf(r.take, r.opened)
 	r.Go(func() {
 		if err := r.shot.record(r.writer, all); err != nil {
 			r.tell("what the command has read cannot be recorded, so any change to a take in its inputs will outdate its frames: %v", err)
 		}
 	})
+	return undelivered
 }
 
 // record stores a task's reads. It makes no declarations' directory, since a rollback may have removed that.

@@ -79,7 +79,7 @@ func (s *Shot) conclude(ctx context.Context, t *Take) (isNew bool, _ error) {
 
 // over returns nil unless the take's tasks cannot make it safe, since they would read the same again.
 func (s *Status) over() error {
-	if s.Outdated == "" {
+	if !s.needsFix {
 		return nil
 	}
 	return Over{errors.New(s.Outdated)}

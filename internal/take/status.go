@@ -30,10 +30,12 @@ type Status struct {
 	ByHand   int       `json:"by_hand"`
 	Requeue  string    `json:"requeue"` // The frames that have a problem, as --frames takes them.
 	Problems []Problem `json:"problems"`
-	// Outdated says why some frames are, and how to go on. Their tasks would only read the same again.
+	// Outdated says why some frames are, and how to go on.
 	Outdated string `json:"outdated,omitempty"`
 	// Unchecked says why it is not safe for now, whatever its files seem to be.
 	Unchecked string `json:"unchecked,omitempty"`
+
+	needsFix bool // The tasks of some outdated frames would only read the same again.
 }
 
 // FirstFault returns "" if the take is safe.
@@ -150,7 +152,7 @@ func (t *tree) status(ctx context.Context, of *Take, parts []part, depth Depth) 
 		status.Unchecked, err = t.findHalfCopied(ctx, parts)
 	}
 	if err == nil {
-		status.Outdated, err = t.findOutdated(ctx, made, &found)
+		err = t.findOutdated(ctx, made, &found, status)
 	}
 	if err == nil && len(found.frames) == 0 {
 		err = t.findLosses(ctx, parts, depth, shards, &found)
@@ -196,23 +198,27 @@ type slot struct {
 	frame int64
 }
 
-// findOutdated adds the files of the tasks that are, and returns Status.Outdated.
-func (t *tree) findOutdated(ctx context.Context, made map[writer][]slot, found *problems) (string, error) {
-	why, err := t.outdated(ctx, slices.Collect(maps.Keys(made)))
-	var first slot
-	var reason string
-	for w, fault := range why {
+// findOutdated adds the files of the tasks that are, and fills in Status.Outdated.
+func (t *tree) findOutdated(ctx context.Context, made map[writer][]slot, found *problems, status *Status) error {
+	all, err := t.outdated(ctx, slices.Collect(maps.Keys(made)))
+	var first staleness
+	var name string
+	for w, stale := range all {
 		for _, s := range made[w] {
 			found.add(file{part: s.part, frame: s.frame}, Outdated)
-			if reason == "" || cmp.Or(cmp.Compare(s.frame, first.frame), cmp.Compare(s.Pattern, first.Pattern)) < 0 {
-				first, reason = s, fault
+			if name == "" || cmp.Or(stale.compare(first), cmp.Compare(w.take.Name, name)) < 0 {
+				first, name = stale, w.take.Name
 			}
 		}
 	}
-	if reason == "" {
-		return "", err
+	advice := "requeue those frames, and remove them first if the renderer skips those that exist"
+	if status.needsFix = first.isCertain; first.isCertain {
+		advice = "render those frames as a fix that names its inputs with --input"
 	}
-	return fmt.Sprintf("take %q is outdated: %s; render those frames as a fix that names its inputs with --input", first.take.Name, reason), nil
+	if name != "" {
+		status.Outdated = fmt.Sprintf("take %q is outdated: %s; %s", name, first.why, advice)
+	}
+	return err
 }
 
 func (s *Status) count(f file, fault Fault) {

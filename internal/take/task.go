@@ -52,10 +52,12 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	t.OnLeave = func() { a.hasLeftovers = true }
 	record := &recording{shot: shot, writer: writer{begun, a.task}, tell: t.Tell}
 	defer record.Wait()
-	t.OnOpened = record.begin
+	t.OnOpened = record.note
 	status, err := t.pinned(shot, begun, a.task, dirs).Run()
-	if status != 0 || err != nil || record.undelivered != nil {
-		return status, errors.Join(err, record.undelivered)
+	if err != nil { // Its mount may be cut off.
+		return status, err
+	} else if err := record.begin(); status != 0 || err != nil {
+		return status, err
 	}
 	if err := t.checkStill(shot, begun); err != nil {
 		return 0, err

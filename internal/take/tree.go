@@ -62,7 +62,7 @@ func (t *tree) load(prefix string) (Takes, error) {
 func (t *tree) loadAbove(at string) error {
 	for end := range len(at) + 1 {
 		if end == 0 || at[end-1] == '/' {
-			if _, err := t.load(at[:end]); err != nil {
+			if _, err := t.load(at[:end]); err != nil && !isAbsent(err) {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package take
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -16,14 +17,15 @@ import (
 func (t *tree) whyMayBeOutdated(ctx context.Context, reader *Take) (string, error) {
 	for _, input := range reader.Inputs {
 		at := path.Join(reader.home, input.Path)
-		// Earlier releases have promised that an input around the whole shot reads no take.
-		if isAround := strings.Trim(input.Path, "./") == ""; !t.holds(at) || isAround && !reader.Records {
+		if strings.Trim(at, "./") == "" || strings.HasPrefix(t.held, prefixOf(at)) { // It is around all that can be seen.
+			at = path.Clean(t.held)
+		} else if !t.holds(at) {
 			continue
 		}
-		if err := t.loadAbove(at + "/"); err != nil {
+		if err := t.loadAbove(prefixOf(at)); err != nil {
 			return "", err
 		}
-		source, err := t.changedIn(ctx, reader, input)
+		source, err := t.changedIn(ctx, reader, input, prefixOf(at))
 		if err != nil {
 			return "", err
 		} else if source != "" {
@@ -34,8 +36,11 @@ func (t *tree) whyMayBeOutdated(ctx context.Context, reader *Take) (string, erro
 }
 
 // changedIn returns the name of a take that has, or may have, changed in an input since that was pinned, or "".
-func (t *tree) changedIn(ctx context.Context, reader *Take, input Input) (string, error) {
-	prefix, pinned := prefixOf(path.Join(reader.home, input.Path)), reader.pinned(input)
+func (t *tree) changedIn(ctx context.Context, reader *Take, input Input, prefix string) (string, error) {
+	pinned := reader.pinned(input)
+	if len(input.Awaited) > 0 {
+		return input.Awaited[0].Take, nil
+	}
 	var listed Takes
 	for i, name := range append([]string{input.Snapshot}, input.Takes...) {
 		source := t.shots[reader.home].Named(name)
@@ -46,7 +51,7 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input) (string
 	all, own := t.takes(), reader.parts()
 	for i, source := range all {
 		parts := within(source.own(), prefix)
-		if len(parts) == 0 || shareSequence(own, parts) {
+		if len(parts) == 0 || shareSequence(own, parts) || source.isMadeFrom(reader) {
 			continue
 		}
 		replaces := slices.ContainsFunc(all[:i], func(older *Take) bool {
@@ -56,19 +61,29 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input) (string
 		if isLater && !replaces { // Its files were not there to be read.
 			continue
 		}
-		// A named snapshot may be of any age, so only the names that the input has noted can vouch for it.
-		isUnknown := isLater || input.Snapshot != "" && !slices.Contains(listed, source) && (replaces || len(listed) == 0)
+		since := pinned
+		if input.Snapshot != "" && !slices.Contains(listed, source) && (replaces || len(listed) == 0) {
+			since = cmp.Or(t.shots[reader.home].Named(input.Snapshot), &Take{Begun: time.Unix(0, 0)}).Begun // Any other snapshot may be of any age.
+		}
 		files, err := t.lookAtAll(ctx, parts)
 		if err != nil {
 			return "", err
 		}
 		if slices.ContainsFunc(files, func(f file) bool {
-			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isUnknown || f.Mtime > pinned.UnixNano())
+			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isLater || f.Mtime > since.UnixNano())
 		}) {
 			return source.Name, nil
 		}
 	}
 	return "", nil
+}
+
+// isMadeFrom reports whether a take has an input with another's outputs and none of its own, so that the other is not made from it.
+func (t *Take) isMadeFrom(other *Take) bool {
+	return slices.ContainsFunc(t.Inputs, func(input Input) bool {
+		prefix := prefixOf(path.Join(t.home, input.Path))
+		return len(within(t.own(), prefix)) == 0 && len(within(other.own(), prefix)) > 0
+	})
 }
 
 // pinned returns a time at which an input had its state. A fix may have that from the take that it fixes.

@@ -154,6 +154,7 @@ func (j *judgement) surveyOptions(ctx context.Context, isShot bool) frames.Optio
 	if j.GoOn != nil { // A limit on names is not for those that the takes have.
 		options.GoOn = func(names uint64) error { return j.GoOn(names - min(names, declared)) }
 	}
+	options.Unaccepted = j.unaccepted
 	options.Takes = func(dir string, wanted *frames.Set) (*frames.Declared, error) {
 		prefix := prefixOf(path.Join(j.dir, dir))
 		all, err := j.load(prefix)
@@ -171,6 +172,21 @@ func (j *judgement) surveyOptions(ctx context.Context, isShot bool) frames.Optio
 		return j.declared(ctx, all, prefix)
 	}
 	return options
+}
+
+// unaccepted is frames.Options.Unaccepted.
+func (j *judgement) unaccepted(paths []string) (found []string, _ error) {
+	files := make([]file, len(paths))
+	for i, p := range paths {
+		files[i].path = j.dir + p
+	}
+	all, err := j.takes(), j.fill(files)
+	for _, f := range files {
+		if f.Stamp.Take != 0 && f.Acceptance.Receipt == 0 && all.withID(f.Stamp.Take) == nil {
+			found = append(found, f.path[len(j.dir):])
+		}
+	}
+	return found, err
 }
 
 // declared returns the paths in a directory that some takes answer for, or have given up. It is nil if all are cancelled.

@@ -47,6 +47,25 @@ func (s *survey) noteTakes(d *directory) error {
 	return err
 }
 
+// noteUnaccepted keeps what a failed task has left from being complete where its take is out of sight, as in a copy of its directory alone.
+func (s *survey) noteUnaccepted() error {
+	if s.Unaccepted == nil || s.NamesOnly || len(s.report.Faults()) > 0 {
+		return nil
+	}
+	var paths []string
+	for _, m := range s.vouched {
+		if !m.pending && !s.Trust.match(m.path) {
+			paths = append(paths, m.path)
+		}
+	}
+	slices.Sort(paths)
+	found, err := s.Unaccepted(slices.Compact(paths))
+	for _, run := range Fold(found) {
+		s.noteUnvouched(run.Text, false, "no task has accepted it, and the take that has written it is not declared here", true)
+	}
+	return err
+}
+
 func (l *listing) hasDir(name string) bool {
 	return slices.ContainsFunc(l.entries, func(e Entry) bool { return e.Name == name && e.isDir() })
 }

@@ -36,6 +36,8 @@ type Options struct {
 	EndsOnly bool
 	// Takes, if set, is told of the top and of each directory that has TakesDir, with its range or nil. The survey leaves out what it returns, if that is not nil.
 	Takes func(dir string, wanted *Set) (*Declared, error)
+	// Unaccepted, if set, returns those of some files that a take has written, that none has accepted, and that no declaration in reach accounts for.
+	Unaccepted func(paths []string) ([]string, error)
 	// GoOn, if set, is told how many names have been seen, before each page and each
 	// frame is read. An error from it ends the survey.
 	GoOn func(names uint64) error
@@ -106,6 +108,9 @@ func (s *survey) run() error {
 		return err
 	}
 	if err := s.compareWithThePast(); err != nil {
+		return err
+	}
+	if err := s.noteUnaccepted(); err != nil {
 		return err
 	}
 	if s.NamesOnly || s.EndsOnly || s.report.judge(s.Mixed) != Complete {

@@ -14,17 +14,21 @@ realmfs take wait "$shot" t1
 as 1503 realmfs take wait "$shot" t1 --timeout 0s
 cmp "$T/new.png" "$shot/.snap/t1/render/beauty.0002.png"
 
-# The frames of a take that is not safe are not complete: not for who may only pass the shot, nor in their own directory's snapshot.
+# The frames of a take that is not safe are not complete: not for who may only pass the shot, nor in their own directory's snapshot or copy.
 exits 1 '' task t1 6-6 "$render; exit 1"
 realmfs snapshot range "$shot" 1-6
 until mkdir "$shot/.snap/now" && { realmfs take status "$shot/.snap/now" t1 || true; } >"$T/status" 2>&1 && [[ $(<"$T/status") != *'being written'* ]]; do
   rmdir "$shot/.snap/now"
 done
 mkdir "$shot/render/.snap/own"
+realmfs sync "$shot/render" "$A/delivery"
+mkdir "$A/delivery/.snap/sent"
+exits 1 'no task has accepted it' realmfs snapshot frames "$A/delivery" sent --mixed --range 1-6
+exits 0 Complete realmfs snapshot frames "$A/delivery" sent --mixed --range 1-6 --trust 'beauty.*'
 chmod 711 "$shot"
 for name in now own; do exits 1 'Requeue: 6' as 1503 realmfs snapshot frames "$shot/render" $name --mixed; done
 chmod 700 "$shot/.takes"
-exits 1 'it is unchecked' as 1503 realmfs snapshot frames "$shot/render" own --mixed
+exits 1 'it is unchecked' as 1503 realmfs snapshot frames "$shot/render" own --mixed --trust 'beauty.*'
 mv "$shot/render" "$shot/renamed"
 exits 1 'it is unchecked' realmfs snapshot frames "$shot/renamed" "_now_$(stat -c %i "$shot")" --mixed
 

@@ -64,12 +64,13 @@ requeue c3 1 outdated
 # A task without a record, as those of earlier releases, may have read all of its inputs.
 comp c4
 task c4 1-4 "$composite"
-rm "$shot"/.takes/.reads/*
-jq 'del(.records)' "$shot/.takes/c4" >"$T/c4" && cp "$T/c4" "$shot/.takes/c4"
-for name in fg1 bg2; do jq 'del(.records)' "$shot/.takes/$name" >"$T/edited" && cp "$T/edited" "$shot/.takes/$name"; done
+printf -v id %016x "$(jq -r .id "$shot/.takes/c4")"
+rm "$shot/.takes/.reads/$id"-*
 verdict 0 'Safe to review'
 draw bg2 1-1 new
 requeue c4 1-4 'was not recorded'
+rmdir "$shot/.snap/c4"
+exits 1 'has no snapshot after' realmfs take wait "$shot" c4 --timeout 0s
 task c4 1-4 "$composite"
 verdict 0 'Safe to review'
 
