@@ -1783,3 +1783,11 @@ That went with the code that made them up, since no such mount is admitted.
 | `TestAJobLeavesNoProcessMountOrFile` | A failed job's files are now kept, so the test discards them first, as the runner does after an interrupt. |
 | `TestBugsGoWhereTheirStatesSay` | It expects the README's new form, with limits and hangs. |
 | `TestMarksAndJournalNameTheSameBugs` | A limit that is a known issue needs a marked test too, or a line among the untested. |
+
+## Takes are judged by their files and their reads
+
+| Test, in `internal/lab/e2e/takes/testdata` | Now |
+|---|---|
+| `inputs.sh` | Its comp ends after its source has been replaced. It used to get its snapshot, and is now outdated in it too. So the test compares the same bytes in the live tree, and demands that there is no snapshot and that `take wait` says why. |
+| `retries.sh` | One frame has another size. All six are now to be requeued, since the majority may be wrong. The test still demands that frame 5 alone is named as the odd one. |
+| `bad-input.sh`, `refused-cancel.sh` | Their exact listings of `.takes` have the new directory `.reads`. |

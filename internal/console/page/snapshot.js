@@ -35,6 +35,7 @@ export function showSnapshot(shot, snapshot) {
   patch($("#name"), [element("span", null, snapshot.name), ...(snapshot.held ? [element("span.pill.hold", null, "Held")] : [])]);
   const owner = snapshot.dir === shot.dir ? "" : ` of ${pathOf(snapshot.dir) ?? "an ancestor"}`;
   $("#origin").textContent = `Taken${owner} on ${when(snapshot.created_ms)} by ${snapshot.by}${snapshot.scheduled ? "’s schedule" : ""}`;
+  if (shot.verdict?.kind === "partly_safe" && shot.verdict.sequence === snapshot.sequence) $("#origin").append(`. ${shot.verdict.why}`);
   $("#hold").textContent = snapshot.held ? "Release…" : "Hold";
 
   const args = { dir: shot.dir, path: shot.path, sequence: snapshot.sequence };

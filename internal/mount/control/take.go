@@ -138,12 +138,16 @@ func (m *message) setFiles(page client.Page) error {
 	return nil
 }
 
-// listFiles returns some of the entries that follow a name, in order. It asks again
-// if a file has gone while it was being listed, since a rename may have put another under its name.
-func listFiles(dir *os.File, after string, limit int) (files []File, more bool, err error) {
+// listFiles returns some of the entries that follow a name, in order.
+func listFiles(dir *os.File, after string, limit int) (files []File, more bool, _ error) {
+	return untilSettled(func() ([]File, bool, error) { return listFilesOnce(dir, after, limit) })
+}
+
+// untilSettled lists again if a file has gone while it was being listed, since a rename may have put another under its name.
+func untilSettled(list func() ([]File, bool, error)) (files []File, more bool, err error) {
 	const tries = 10
 	for range tries {
-		if files, more, err = listFilesOnce(dir, after, limit); !slices.ContainsFunc(files, func(f File) bool { return f.Ino == 0 }) {
+		if files, more, err = list(); !slices.ContainsFunc(files, func(f File) bool { return f.Ino == 0 }) {
 			break
 		}
 	}
