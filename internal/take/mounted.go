@@ -16,7 +16,7 @@ import (
 )
 
 // Mounted returns a directory of a mount, in one of the snapshots that hold it or else live. It is good until it is released.
-// The caller need not be able to list the directories above it.
+// The caller need not be able to list the directories above it. Those end at the nearest mount point, such as a task's live directory.
 func Mounted(dir string, snapshot client.Snapshot) (_ Subject, release func(), err error) {
 	var opened []*Shot
 	closeAll := func() {
@@ -34,14 +34,14 @@ func Mounted(dir string, snapshot client.Snapshot) (_ Subject, release func(), e
 		return Subject{}, nil, err
 	}
 	s := Subject{Name: resolved, Snapshot: snapshot}
-	var below unix.Stat_t
+	var below unix.Statx_t
 	var heldBelow *Shot
 	isHeld := snapshot.Sequence != 0
 	for at, child := resolved, ""; child != "/"; at, child = path.Dir(at), path.Base(at) {
 		live, stat, err := openWay(at)
 		if err != nil {
 			return Subject{}, nil, err
-		} else if opened = append(opened, live); child != "" && stat.Dev != below.Dev {
+		} else if opened = append(opened, live); child != "" && stat.Mnt_id != below.Mnt_id {
 			break
 		}
 		above := Ancestor{Child: child, Source: live.source}
@@ -67,11 +67,11 @@ func Mounted(dir string, snapshot client.Snapshot) (_ Subject, release func(), e
 }
 
 // openWay opens a directory only to reach what is below it.
-func openWay(dir string) (_ *Shot, stat unix.Stat_t, _ error) {
+func openWay(dir string) (_ *Shot, stat unix.Statx_t, _ error) {
 	file, err := os.OpenFile(dir, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, stat, err
-	} else if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+	} else if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MNT_ID, &stat); err != nil {
 		return nil, stat, errors.Join(err, file.Close())
 	}
 	return newShot(dir, file), stat, nil

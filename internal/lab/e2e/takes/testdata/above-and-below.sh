@@ -17,3 +17,6 @@ exits 0 Complete realmfs snapshot frames "$shot/render" later --range 1-6
 realmfs take cancel "$shot" comp
 mkdir "$A/.snap/last"
 exits 0 Complete realmfs snapshot frames "$A" last --range 1-6 --ignore assets
+
+# A task can check its own directory, though it is refused all that is above.
+realmfs pin --strict --live "$there/render" -- realmfs snapshot create "$there/render" inside --when-complete --range 1-6 --timeout 1m
