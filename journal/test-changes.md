@@ -1791,3 +1791,7 @@ That went with the code that made them up, since no such mount is admitted.
 | `inputs.sh` | Its comp ends after its source has been replaced. It used to get its snapshot, and is now outdated in it too. So the test compares the same bytes in the live tree, and demands that there is no snapshot and that `take wait` says why. |
 | `retries.sh` | One frame has another size. All six are now to be requeued, since the majority may be wrong. The test still demands that frame 5 alone is named as the odd one. |
 | `bad-input.sh`, `refused-cancel.sh` | Their exact listings of `.takes` have the new directory `.reads`. |
+## Leftovers of a copy
+
+`TestOnlyLeftoversOfACopyAreRemovedUnasked` demanded that `.realmfs-sync-1` be removed unasked, which was [the bug](fixed/bug-sync-removes-names-like-its-own.md). It now plants a name that the copier
+itself makes, demands that this goes, and that three names like it stay. "Each kind of loss can be undone" no longer overlooks temporary names in the snapshot.

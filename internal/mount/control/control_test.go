@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -44,11 +45,15 @@ func (visitor) ExclusiveTogether([]uint64) (uint64, error) { return 0, nil }
 func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, error) {
 	return largest(1), nil
 }
-func (visitor) StopReceiving() {}
+func (visitor) StopReceiving()          {}
+func (visitor) MountFloor() level.Level { return level.Five }
 
-func (visitor) RemoveFiles(_ string, files []Listed, _ int) ([]bool, error) {
-	return make([]bool, len(files)), nil
+func (visitor) RemoveFiles(_ string, files []Listed, _ int, _ *client.Subtree) ([]error, error) {
+	return make([]error, len(files)), nil
 }
+func (visitor) RemoveDir(string, uint64, *client.Subtree) error           { return nil }
+func (visitor) Replace(Listed, string, *client.Subtree) error             { return nil }
+func (visitor) DeleteSnapshotBelow(string, uint64, *client.Subtree) error { return nil }
 
 func (visitor) Draft(time.Duration) (client.Snapshot, error) { return largest(1), nil }
 func (visitor) NameDraft(string) (client.Snapshot, error)    { return largest(1), nil }
@@ -63,7 +68,8 @@ func FuzzEveryMessageGetsAReplyOrARefusal(f *testing.F) {
 	for _, request := range []string{
 		`{"Operation":"list"}`, `{"Operation":"create","Name":"eA=="}`, `{"Operation":"counters"}`,
 		`{"Operation":"entries"}`, `{"Operation":"hold"}`, `{"Operation":"next-schedule"}`, `{"Operation":"quotas"}`,
-		`{"Operation":"sizes","Subdirs":1000}`, `{"Operation":"remove-files","Chunk":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAng="}`,
+		`{"Operation":"sizes","Subdirs":1000}`, `{"Operation":"remove-expected","Chunk":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAJ4"}`,
+		`{"Operation":"replace"}`, `{"Operation":"remove-dir","Within":{"Top":1,"Parent":2}}`,
 		`{"Operation":"create","Flush":-1}`, `{"Operation":"format"}`, `{"Name":7}`, `null`, "\x00", "",
 	} {
 		f.Add([]byte(request))
@@ -111,6 +117,16 @@ func TestWhatALaterCommandAsksIsRefusedAndNotIgnored(t *testing.T) {
 		`{"Operation":"create","DryRun":true}`: syscall.EPROTONOSUPPORT, `{"Operation":"later"}`: syscall.EPROTONOSUPPORT,
 	} {
 		if err := new(Desk).Serve([]byte(request+"\x00\x00"), make([]byte, bufferSize), visitor(1)); !errors.Is(err, want) {
+			t.Errorf("%s gets %v", request, err)
+		}
+	}
+}
+
+func TestAProgramBelowTheMountFloorCopiesNoSnapshot(t *testing.T) {
+	for request, want := range map[string]error{
+		`{"Operation":"receive"}`: syscall.EPROTONOSUPPORT, `{"Operation":"receive","To":5}`: nil, `{"Operation":"receive","To":6}`: nil,
+	} {
+		if err := new(Desk).Serve([]byte(request), make([]byte, bufferSize), visitor(1)); !errors.Is(err, want) {
 			t.Errorf("%s gets %v", request, err)
 		}
 	}

@@ -19,10 +19,12 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/process/workdir"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/copier"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // These start the names of the snapshots that keep a destination's own changes.
@@ -60,8 +62,9 @@ type Send struct {
 	OnReserved func()
 	OnReady    func(kept string)
 
-	source, destination string
-	wasMissing          bool // Open has made the destination, unless this is a dry run.
+	source, destination      string
+	wasMissing               bool // Open has made the destination, unless this is a dry run.
+	fromRealmfs, intoRealmfs bool
 
 	// The rest is set only if a snapshot is being sent.
 	liveDir  string          // The directory whose snapshot it is.
@@ -95,14 +98,16 @@ func (s *Send) examine() (err error) {
 	if s.DryRun && s.wasMissing {
 		return nil
 	}
-	if s.SourceMarks, err = marksOf(s.source, closePatience); err != nil {
+	if s.fromRealmfs, err = isMounted(s.source); err != nil {
 		return err
 	}
-	if s.DestinationMarks, err = marksOf(s.destination, 0); s.DestinationMarks == nil {
+	s.ReadRecords, s.HasSnapshots = s.readRecords, hasOwnSnapshots
+	if s.intoRealmfs, err = isMounted(s.destination); !s.intoRealmfs {
 		return err
 	}
+	s.DestinationMarks, s.First = mountMarks{}, frames.TakesDir
 	s.Ordered, s.Checksummed = true, true // The first is P2.
-	if s.SourceMarks == nil {
+	if !s.fromRealmfs {
 		return nil
 	}
 	s.NoReadAhead = syscall.O_DIRECT | syscall.O_RSYNC
@@ -137,7 +142,7 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	name, origin := s.copyName(), history.Source.originOf(s.snapshot)
+	name, origin := s.copyName(), s.snapshot.OriginOf(history.Source.dir)
 	exists, err := s.hasCopy(history)
 	if err != nil {
 		return result, err
@@ -161,12 +166,15 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	return result, err
 }
 
+// tagsCopies needs a reservation. See wholeTag.
+func (s *Send) tagsCopies() bool { return s.receiver.MountFloor >= level.Five }
+
 func (s *Send) copyName() string { return cmp.Or(s.Name, s.snapshot.OwnName()) }
 
 // hasCopy reports whether the destination has the snapshot already. It fails if another has the name.
 func (s *Send) hasCopy(h History) (bool, error) {
 	same := slices.IndexFunc(h.Destination.Snapshots, func(taken client.Snapshot) bool { return taken.Name == s.copyName() })
-	if same >= 0 && h.Destination.originOf(h.Destination.Snapshots[same]) != h.Source.originOf(s.snapshot) {
+	if same >= 0 && h.Destination.identityOf(h.Destination.Snapshots[same]) != h.Source.identityOf(s.snapshot) {
 		return false, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, s.copyName())
 	}
 	return same >= 0, nil
@@ -192,6 +200,9 @@ func (s *Send) conclude(result *Result, h History, name string, origin uint64, e
 	if counts := s.Counts(); counts.Failed+counts.NotKept+counts.Extra > 0 {
 		result.NotTaken = name
 		return nil
+	}
+	if s.tagsCopies() {
+		origin = origin&client.IdentityBits | wholeTag
 	}
 	if !exists {
 		if _, err := s.replace(s.marker, name, client.SnapshotOptions{Origin: origin}); err != nil {
