@@ -62,6 +62,7 @@ func (r controlled) BeginTask(live []uint64, options control.TaskOptions) (token
 }
 
 func (r controlled) Pin(token, sequence uint64, covered []uint64) (pinned control.Pinned, _ error) {
+	r.noteInnerTop(token)
 	id, release, err := r.pinned(token, sequence, covered)
 	if err != nil {
 		return pinned, err
@@ -143,6 +144,7 @@ func (r controlled) pinned(token, sequence uint64, covered []uint64) (id client.
 }
 
 func (r controlled) NewView(token uint64, at, belowTop string, backing control.Backing) (name string, _ error) {
+	r.noteInnerTop(token)
 	name = rand.Text()
 	var live client.Attr
 	gates, way := r.gatesAbove(), r.wayAlong(belowTop)

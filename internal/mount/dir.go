@@ -104,6 +104,7 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 	f.markHeld(n)
 	if f.table.Open(n, false); n.ID.Snapshot != 0 {
 		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+		r.noteListed()
 	}
 	out.Fh = f.dirs.add(&listing{more: true}, 0)
 	return fuse.OK

@@ -31,6 +31,7 @@ type taskState struct {
 	Plan                          *control.Plan
 	PlanText                      []byte
 	Rework                        rework
+	Opened                        *openedFiles
 	InnerNamed                    []string
 	TakenOut                      []uint64
 	ChangedBelow                  []client.Node
@@ -85,6 +86,7 @@ func (s saver) saveTask(t *task) int {
 		Top: t.top, Missed: t.missed, Since: t.since, Overtaken: t.overtaken, StepSources: t.stepSources, ForeignSource: t.foreignSource, Label: t.label,
 		TakenOut: t.takenOut, Withheld: t.withheld, Closed: t.closed, Fault: t.fault, Plan: t.plan.Load(), PlanText: t.planText, Rework: t.rework,
 	}
+	saved.Opened = t.opened.clone()
 	saved.InnerPaths, saved.InnerDirs, saved.InnerNamed = t.inner.paths, t.inner.dirs, t.inner.named
 	for name, source := range t.sources {
 		saved.Sources[name] = sourceState{source.attr, s.saveView(source.view), source.gates}
@@ -158,6 +160,7 @@ func (r restorer) restoreTask(t *task, saved taskState) {
 		top: saved.Top, missed: saved.Missed, since: saved.Since, overtaken: saved.Overtaken, stepSources: saved.StepSources, foreignSource: saved.ForeignSource, label: saved.Label,
 		takenOut: saved.TakenOut, withheld: saved.Withheld, closed: saved.Closed, fault: saved.Fault, planText: saved.PlanText, rework: saved.Rework,
 	}
+	t.opened = saved.Opened.clone()
 	t.plan.Store(cmp.Or(saved.Plan, control.PlanOf(t.Take.Take, t.stepSources)))
 	for name, s := range saved.Sources {
 		t.sources[name] = offer{source{s.Attr, r.viewByNumber[s.View]}, s.Gates}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -20,11 +21,12 @@ const (
 	openedPage                  = 64 // About so many fit in a reply.
 )
 
-// openedFiles is guarded by tasks.mu. A task has none if its list would be incomplete, as after a remount.
+// openedFiles is guarded by tasks.mu. A task has none if its list would be incomplete. A remount carries the exported fields.
 type openedFiles struct {
+	ByTop map[uint64][]control.Opened // By the inode of a pinned or live directory.
+	Inner map[uint64]inodes.Way       // Has the directories that tasks inside this one have bound, by their inodes.
+	Bytes int                         // It is never 0, since a gob would take that for no list.
 	seen  map[openedFile]bool
-	byTop map[uint64][]control.Opened // By the inode of a pinned or live directory.
-	bytes int
 }
 
 type openedFile struct {
@@ -37,12 +39,33 @@ func newOpenedFiles(of client.TakeTask) *openedFiles {
 	if of.Take == 0 {
 		return nil
 	}
-	return &openedFiles{seen: map[openedFile]bool{}, byTop: map[uint64][]control.Opened{}}
+	return (&openedFiles{Bytes: openedBytes}).clone()
 }
 
-// mayBeFrame errs towards true. The number may be in the directory's name.
+// clone takes nil for no list.
+func (o *openedFiles) clone() *openedFiles {
+	if o == nil {
+		return nil
+	}
+	other := &openedFiles{map[uint64][]control.Opened{}, map[uint64]inodes.Way{}, o.Bytes, map[openedFile]bool{}}
+	maps.Copy(other.ByTop, o.ByTop)
+	maps.Copy(other.Inner, o.Inner)
+	return other
+}
+
+// fromOwnTop returns a way that starts at one of the task's own directories.
+func (o *openedFiles) fromOwnTop(way inodes.Way) inodes.Way {
+	if outer, isInner := o.Inner[way.Top]; isInner {
+		return inodes.Way{Top: outer.Top, Path: path.Join(outer.Path, way.Path)}
+	}
+	return way
+}
+
+// mayBeFrame errs towards true. The number may end the directory's name, unless that is a version such as python3.11.
 func mayBeFrame(file string) bool {
-	return strings.ContainsAny(path.Base(path.Dir(file))+path.Base(file), "0123456789")
+	const digits = "0123456789"
+	dir := path.Base(path.Dir(file))
+	return strings.ContainsAny(path.Base(file), digits) || strings.TrimRight(dir, digits) != dir && !strings.Contains(dir, ".")
 }
 
 // noteOpened follows an open that has succeeded.
@@ -53,7 +76,11 @@ func (r *request) noteOpened(attr client.Attr, flags uint32) {
 		return
 	}
 	for t, tops := range r.recordingTasks() {
-		for _, way := range r.table.WaysTo(r.node, tops) {
+		ways := r.table.WaysTo(r.node, tops)
+		if len(ways) == 0 && isTakes {
+			r.tasks.dropOpened(t, attr.Node.Snapshot)
+		}
+		for _, way := range ways {
 			if p.Stamp.TakeTask != t.Take && (isTakes || mayBeFrame(way.Path)) {
 				r.tasks.addOpened(t, way, control.Opened{Size: attr.Size, Mtime: attr.Mtime, TakeTask: p.Stamp.TakeTask, Receipt: p.Acceptance.Receipt, ByHand: p.Acceptance.ByHand})
 			}
@@ -61,19 +88,39 @@ func (r *request) noteOpened(attr client.Attr, flags uint32) {
 	}
 }
 
-// noteMissed follows the lookup of a name that a snapshot lacks. If it reports true, the
-// kernel must not keep that answer, since the next task's lookup has to be seen too.
-func (r *request) noteMissed(at place) (isNoted bool) {
+// noteMissed follows the lookup of a name that a snapshot lacks. If it reports true, the kernel
+// must not keep that answer, whoever has asked, since a task's lookup has to be seen.
+func (r *request) noteMissed(at place) bool {
 	if !mayBeFrame(r.table.PlaceOf(at.Dir).Name + "/" + at.Name) {
 		return false
 	}
+	r.noteName(at, control.Opened{IsMissing: true})
+	return true
+}
+
+// noteListed follows the open of a directory in a snapshot, whose listing the kernel may have kept.
+func (r *request) noteListed() {
+	r.noteName(place{Dir: r.node, Name: "."}, control.Opened{IsListing: true})
+}
+
+func (r *request) noteName(at place, file control.Opened) {
 	for t, tops := range r.recordingTasks() {
 		if way, found := r.table.WayTo(at, tops); found {
-			r.tasks.addOpened(t, way, control.Opened{IsMissing: true})
-			isNoted = true
+			r.tasks.addOpened(t, way, file)
 		}
 	}
-	return isNoted
+}
+
+// noteInnerTop precedes the binding of the request's directory for a task, which may run inside a take's.
+func (r *request) noteInnerTop(token uint64) {
+	for t, tops := range r.recordingTasks() {
+		way, found := r.table.WayTo(place{Dir: r.node, Name: "."}, tops)
+		r.tasks.mu.Lock()
+		if found && way.Path != "." && t.token != token && t.opened != nil && len(t.opened.Inner) < maxViewEntries {
+			t.opened.Inner[r.node.ID.Ino] = t.opened.fromOwnTop(way)
+		}
+		r.tasks.mu.Unlock()
+	}
 }
 
 // recordingTasks returns those of the caller's tasks that keep a list, each with the inodes of its pinned and live directories.
@@ -88,6 +135,7 @@ func (r *request) recordingTasks() map[*task][]uint64 {
 	tops := map[*task][]uint64{}
 	for _, t := range r.tasks.byHandle {
 		if t.opened != nil && (inner == nil || slices.Contains(inner.origin.Tasks, t.Task)) {
+			tops[t] = slices.Collect(maps.Keys(t.opened.Inner))
 			for _, s := range t.sources {
 				tops[t] = append(tops[t], s.attr.Node.Ino)
 			}
@@ -96,20 +144,34 @@ func (r *request) recordingTasks() map[*task][]uint64 {
 	return tops
 }
 
+// dropOpened follows the open of a take's file whose path is unknown. One that is in none of the task's snapshots may have been its own.
+func (all *tasks) dropOpened(t *task, snapshot uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if t.hasPinned(snapshot) {
+		t.opened = nil
+	}
+}
+
 func (all *tasks) addOpened(t *task, way inodes.Way, file control.Opened) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	file.Path = way.Path
-	list, key := t.opened, openedFile{way.Top, file}
-	if list == nil || list.seen[key] {
+	list := t.opened
+	if list == nil {
 		return
 	}
-	list.seen[key], list.byTop[way.Top] = true, append(list.byTop[way.Top], file)
-	list.bytes += openedBytes + len(file.Path)
+	way = list.fromOwnTop(way)
+	file.Path = way.Path
+	key := openedFile{way.Top, file}
+	if list.seen[key] {
+		return
+	}
+	list.seen[key], list.ByTop[way.Top] = true, append(list.ByTop[way.Top], file)
+	list.Bytes += openedBytes + len(file.Path)
 	var bytes int
 	for _, other := range all.byHandle {
 		if other.uid == t.uid && other.opened != nil {
-			bytes += other.opened.bytes
+			bytes += other.opened.Bytes
 		}
 	}
 	if bytes > maxOpenedBytes {
@@ -125,7 +187,7 @@ func (r controlled) Opened(token uint64, source string, from int) (page []contro
 		} else if !found || from < 0 {
 			return syscall.EINVAL
 		}
-		page = t.opened.byTop[top.attr.Node.Ino] // It only grows.
+		page = t.opened.ByTop[top.attr.Node.Ino] // It only grows.
 		page = page[min(from, len(page)):]
 		return nil
 	})

@@ -10,7 +10,7 @@ import (
 )
 
 // All of a task's frames are outdated once another take's file that it has read has been replaced, removed or
-// cancelled in the tree that is judged. So are those of each task that has built on them.
+// cancelled in the tree that is judged. So are those of each task that has read those in turn.
 
 // staleness is why a task's frames are outdated. It is zero if they are not.
 type staleness struct {
@@ -29,93 +29,117 @@ func (s staleness) compare(other staleness) int {
 	return 1
 }
 
-// outdated returns why, for each of some tasks whose frames are.
+// inquiry finds the outdated tasks among some, by way of all that those are made from.
+type inquiry struct {
+	*tree
+
+	stale      map[writer]staleness
+	builders   map[writer][]writer // Has each task that has been met, with those that have read its files.
+	next       []writer            // Those that have yet to be looked at.
+	unrecorded map[*Take]string
+}
+
+// outdated returns why, for each of some tasks whose frames are. It may have others too.
 func (t *tree) outdated(ctx context.Context, writers []writer) (map[writer]staleness, error) {
-	records, err := t.records(ctx, writers)
-	if err != nil {
-		return nil, err
+	q := &inquiry{tree: t, stale: map[writer]staleness{}, builders: map[writer][]writer{}, next: writers, unrecorded: map[*Take]string{}}
+	for _, w := range writers {
+		q.builders[w] = nil
 	}
-	now, err := t.filesRead(records)
-	if err != nil {
-		return nil, err
-	}
-	why, unrecorded, builders := map[writer]staleness{}, map[*Take]string{}, map[writer][]writer{}
-	for w, r := range records {
-		var fault string
-		if r != nil {
-			fault, err = t.whyOutdated(w, r, now)
-			for _, task := range r.BuildsOn {
-				builders[writer{w.take, task}] = append(builders[writer{w.take, task}], w)
-			}
-		} else if known, isKnown := unrecorded[w.take]; isKnown {
-			fault = known
-		} else {
-			fault, err = t.whyMayBeOutdated(ctx, w.take)
-			unrecorded[w.take] = fault
-		}
-		if err != nil {
+	for len(q.next) > 0 {
+		if err := q.step(ctx); err != nil {
 			return nil, err
-		} else if fault != "" {
-			why[w] = staleness{fault, r != nil}
 		}
 	}
-	byReason := func(a, b writer) int { return why[a].compare(why[b]) } // So that each look gives the same one.
-	for pending := slices.SortedFunc(maps.Keys(why), byReason); len(pending) > 0; pending = pending[1:] {
-		for _, builder := range builders[pending[0]] {
-			if why[builder].why == "" {
-				why[builder], pending = why[pending[0]], append(pending, builder)
+	byReason := func(a, b writer) int { return q.stale[a].compare(q.stale[b]) } // So that each look gives the same one.
+	for pending := slices.SortedFunc(maps.Keys(q.stale), byReason); len(pending) > 0; pending = pending[1:] {
+		for _, builder := range q.builders[pending[0]] {
+			if _, isKnown := q.stale[builder]; !isKnown {
+				q.stale[builder], pending = q.stale[pending[0]].passedOn(pending[0], builder), append(pending, builder)
 			}
 		}
 	}
-	return why, nil
+	return q.stale, nil
 }
 
-// records returns those of some tasks, and of all that these build on. One that is missing is nil.
-func (t *tree) records(ctx context.Context, pending []writer) (map[writer]*reads, error) {
-	records := map[writer]*reads{}
-	for len(pending) > 0 {
-		var files []file
-		for _, w := range pending {
-			records[w], files = nil, append(files, file{path: w.record()}, file{path: w.record() + noReads})
+func (s staleness) passedOn(from, to writer) staleness {
+	if from.take.root() != to.take.root() {
+		s.why = fmt.Sprintf("it has read frames of take %q that are outdated themselves, and must be rendered again first", from.take.Name)
+	}
+	return s
+}
+
+// step looks at the next tasks.
+func (q *inquiry) step(ctx context.Context) error {
+	writers := q.next
+	q.next = nil
+	records, err := q.records(ctx, writers)
+	if err != nil {
+		return err
+	}
+	now, err := q.filesRead(writers, records)
+	if err != nil {
+		return err
+	}
+	for i, w := range writers {
+		fault, isKnown := q.unrecorded[w.take]
+		if records[i] != nil {
+			fault = q.whyOutdated(w, records[i], now)
+		} else if !isKnown {
+			fault, err = q.whyMayBeOutdated(ctx, w.take)
+			q.unrecorded[w.take] = fault
 		}
-		if err := t.fill(files); err != nil {
-			return nil, err
-		}
-		exists, found := map[string]bool{}, make([]*reads, len(pending))
-		for _, f := range files {
-			exists[f.path] = f.IsRegular
-		}
-		err := each(ctx, len(pending), func(i int) (err error) {
-			if name := pending[i].record(); exists[name] {
-				found[i], err = t.readRecord(name)
-			} else if exists[name+noReads] {
-				found[i] = &reads{}
-			}
+		if err != nil {
 			return err
-		})
-		if err != nil {
-			return nil, err
+		} else if fault != "" {
+			q.stale[w] = staleness{fault, records[i] != nil}
 		}
-		var next []writer
-		for i, w := range pending {
-			records[w] = found[i]
-			for _, task := range cmp.Or(found[i], &reads{}).BuildsOn {
-				if _, known := records[writer{w.take, task}]; !known {
-					records[writer{w.take, task}], next = nil, append(next, writer{w.take, task})
-				}
-			}
-		}
-		pending = next
 	}
-	return records, nil
+	return nil
 }
 
-// filesRead returns what the tree has at each path that some tasks have read, unless that lies outside it.
-func (t *tree) filesRead(records map[writer]*reads) (map[string]file, error) {
+// follow notes that a task has read a file of another, unless that has no take.
+func (q *inquiry) follow(builder, source writer) {
+	known, isMet := q.builders[source]
+	if source.take == nil || len(known) > 0 && known[len(known)-1] == builder {
+		return
+	}
+	if q.builders[source] = append(known, builder); !isMet {
+		q.next = append(q.next, source)
+	}
+}
+
+// records returns those of some tasks. One that is missing is nil.
+func (t *tree) records(ctx context.Context, writers []writer) ([]*reads, error) {
+	var files []file
+	for _, w := range writers {
+		files = append(files, file{path: w.record()}, file{path: w.record() + noReads})
+	}
+	if err := t.fill(files); err != nil {
+		return nil, err
+	}
+	exists, found := map[string]bool{}, make([]*reads, len(writers))
+	for _, f := range files {
+		exists[f.path] = f.IsRegular
+	}
+	return found, each(ctx, len(writers), func(i int) (err error) {
+		if name := writers[i].record(); exists[name] {
+			found[i], err = t.readRecord(name)
+		} else if exists[name+noReads] {
+			found[i] = &reads{}
+		}
+		return err
+	})
+}
+
+// filesRead returns what the tree has at each path that some tasks have read, if that may matter.
+func (t *tree) filesRead(writers []writer, records []*reads) (map[string]file, error) {
 	byPath := map[string]file{}
-	for w, r := range records {
-		for _, read := range cmp.Or(r, &reads{}).Files {
-			if at := path.Join(w.take.home, read.Path); t.holds(at) {
+	for i, w := range writers {
+		for _, read := range cmp.Or(records[i], &reads{}).Files {
+			at := path.Join(w.take.home, read.Path)
+			if matters, err := t.mayMatter(w, read, at); err != nil {
+				return nil, err
+			} else if matters {
 				byPath[at] = file{path: at}
 			}
 		}
@@ -128,28 +152,47 @@ func (t *tree) filesRead(records map[writer]*reads) (map[string]file, error) {
 	return byPath, err
 }
 
-// whyOutdated returns "" if all that a task has read still stands. A file that no take has accepted or declares outdates nothing.
-func (t *tree) whyOutdated(w writer, r *reads, now map[string]file) (string, error) {
+// mayMatter reports whether a file is in the tree, and is declared there or was accepted when it was read.
+// If the reader's shot has been moved, the path may lead to nothing that it has to do with.
+func (t *tree) mayMatter(w writer, r read, at string) (bool, error) {
+	if !t.holds(at) {
+		return false, nil
+	}
+	declarers, err := t.declarersOf(at)
+	if err != nil || len(declarers) > 0 || !r.Accepted {
+		return len(declarers) > 0, err
+	}
+	above := nameAbove(w.take.home, r.Path)
+	return above == "" || above == r.Above, t.checkOpen(at)
+}
+
+// whyOutdated returns "" if all that a task has read still stands, and follows those files to their tasks.
+func (q *inquiry) whyOutdated(w writer, r *reads, now map[string]file) string {
+	for _, id := range r.BuildsOn {
+		q.follow(w, writer{Takes(w.take.history()).withID(id.Take), id.Task})
+	}
 	for _, read := range r.Files {
 		if read.Undelivered {
-			return fmt.Sprintf("it has read or missed %s before that was delivered", read.Path), nil
+			return fmt.Sprintf("it has read or missed %s before that was delivered", read.Path)
 		}
-		f, isHeld := now[path.Join(w.take.home, read.Path)]
-		isSame := f.version() == read.Version
-		if !isHeld || isSame && f.Stamp.Take == 0 && f.Acceptance.Receipt == 0 {
+		f, matters := now[path.Join(w.take.home, read.Path)]
+		if !matters {
 			continue
 		}
-		declarers, err := t.declarersOf(f.path)
-		if err != nil {
-			return "", err
-		}
-		if !isSame && (read.Accepted || slices.ContainsFunc(declarers, func(t *Take) bool { return !t.Cancelled })) {
-			return fmt.Sprintf("it has read %s, which has been replaced or removed since", read.Path), nil
-		} else if maker := declarers.makerOf(f); isSame && maker != nil && maker.Cancelled {
-			return fmt.Sprintf("it has read %s of take %q, which has been cancelled", read.Path, maker.Name), nil
+		declarers := q.knownDeclarersOf(f.path)
+		switch maker := declarers.makerOf(f); {
+		case f.version() != read.Version:
+			if read.Accepted || slices.ContainsFunc(declarers, func(t *Take) bool { return !t.Cancelled }) {
+				return fmt.Sprintf("it has read %s, which has been replaced or removed since", read.Path)
+			}
+		case maker != nil && maker.Cancelled:
+			return fmt.Sprintf("it has read %s of take %q, which has been cancelled", read.Path, maker.Name)
+		case maker != nil:
+			f.part = &part{take: maker}
+			q.follow(w, writerOf(f))
 		}
 	}
-	return "", nil
+	return ""
 }
 
 // makerOf returns the take that has accepted a file, or else the one that has written it, or nil.

@@ -22,8 +22,8 @@ import (
 //	SHOT/.takes/.reads/TAKE-TASK        JSON of type reads. The names are the two ids, in 16 hexadecimal digits each.
 //	SHOT/.takes/.reads/TAKE-TASK.none   Empty. The task has read nothing that can outdate it.
 //
-// A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount has failed it
-// or was replaced meanwhile, or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
+// A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount has failed it,
+// or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
 
 const (
 	readsDir = Declarations + "/.reads"
@@ -33,8 +33,13 @@ const (
 // reads is what one task has read.
 type reads struct {
 	Files []read `json:"files,omitempty"`
-	// BuildsOn has the other tasks of its take whose files it has read, as a denoiser does.
-	BuildsOn []uint64 `json:"builds_on,omitempty"`
+	// BuildsOn has the other tasks whose files it has read, as a denoiser does, of its take and of those that this fixes.
+	BuildsOn []taskID `json:"builds_on,omitempty"`
+}
+
+type taskID struct {
+	Take uint64 `json:"take,string"`
+	Task uint64 `json:"task,string"`
 }
 
 // read is a file that is, or may become, another take's.
@@ -44,6 +49,8 @@ type read struct {
 	Accepted bool   `json:"accepted,omitempty"`
 	// Undelivered says that a take had yet to deliver it. That has failed the task, whose frames a retry may skip.
 	Undelivered bool `json:"undelivered,omitempty"`
+	// Above is the name of the directory that a Path which leaves the shot turns down from. The shot may be moved out of that.
+	Above string `json:"above,omitempty"`
 }
 
 // writer is one task.
@@ -90,8 +97,8 @@ func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered e
 		switch {
 		case err != nil, strings.Contains(absolute, "/"+Declarations+"/"):
 			continue
-		case f.Take == t.ID:
-			r.BuildsOn = append(r.BuildsOn, f.Task)
+		case Takes(t.history()).withID(f.Take) != nil:
+			r.BuildsOn = append(r.BuildsOn, taskID{f.Take, f.Task})
 			continue
 		case slices.ContainsFunc(t.history(), func(own *Take) bool { return own.declares(way) }): // Or two fixes would outdate each other.
 			continue
@@ -101,14 +108,25 @@ func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered e
 			owner = declarerOf(absolute, shots)
 		}
 		if owner != "" && undelivered == nil {
-			undelivered = fmt.Errorf("the command has read or missed %q, which take %q had not delivered when this take got its inputs: "+
+			undelivered = fmt.Errorf("the command has read, missed or listed %q, which take %q had not delivered when this take got its inputs: "+
 				"after 'realmfs take wait' for that one, begin a new take, or a fix with --input", way, owner)
 		}
-		if owner != "" || f.Take != 0 || f.Receipt != 0 || filepath.IsLocal(way) {
-			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0, owner != ""})
+		if owner != "" || f.Take != 0 || f.Receipt != 0 || filepath.IsLocal(way) && !f.IsListing {
+			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0, owner != "", nameAbove(s.path, way)})
 		}
 	}
 	return r, undelivered
+}
+
+// nameAbove returns read.Above, given the shot's path. It is empty if that has too few names.
+func nameAbove(shot, way string) string {
+	if filepath.IsLocal(way) {
+		return ""
+	}
+	for ; strings.HasPrefix(way, "../"); way = way[len("../"):] {
+		shot = filepath.Join(shot, "..")
+	}
+	return strings.Trim(filepath.Base(shot), "./")
 }
 
 // declarerOf returns the name of the newest take that declares an absolute path, or "". It takes the shots that it has looked at.

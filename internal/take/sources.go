@@ -23,6 +23,8 @@ type Awaited struct {
 	Shot    string `json:"shot"` // From the reader's.
 	Pattern string `json:"pattern"`
 	Frames  string `json:"frames"`
+	// HasMissing says that some are not there at all, so that a listing lacks them.
+	HasMissing bool `json:"has_missing,omitempty"`
 }
 
 // noteSources fills in an input's Takes and Awaited, from the shots at and above it. It fails if a take is not safe there,
@@ -59,11 +61,14 @@ func (b *beginning) noteSources(ctx context.Context, input *Input, r Request) er
 		} else if len(parts) == 0 || shot == "." && b.sharesSequenceWith(parts) {
 			continue
 		}
-		awaited, err := j.awaited(ctx, parts, shot)
+		var awaited []Awaited
+		if mayLack {
+			awaited, err = j.awaited(ctx, parts, shot)
+		} else {
+			err = j.checkSafe(ctx, source, parts)
+		}
 		if err != nil {
 			return err
-		} else if len(awaited) > 0 && !mayLack {
-			return fmt.Errorf("it has frames of take %q, which is not safe there: begin after 'realmfs take wait', or name a take's snapshot, as DIR@TAKE", source.Name)
 		}
 		if input.Awaited = append(input.Awaited, awaited...); shot == "." {
 			input.Takes = append(input.Takes, source.Name)
@@ -78,6 +83,14 @@ func (t *Take) sharesSequenceWith(parts []part) bool {
 	return slices.ContainsFunc(parts, func(p part) bool { return shareSequence(own, []part{{t, p.Output, p.frames}}) })
 }
 
+func (t *tree) checkSafe(ctx context.Context, source *Take, parts []part) error {
+	status, err := t.status(ctx, source, parts, Records)
+	if err == nil && !status.Safe {
+		return fmt.Errorf("it has frames of take %q, which is not safe there: begin after 'realmfs take wait', or name a take's snapshot, as DIR@TAKE", source.Name)
+	}
+	return err
+}
+
 // awaited returns those of some frames that their takes have not accepted.
 func (t *tree) awaited(ctx context.Context, parts []part, shot string) (all []Awaited, _ error) {
 	for _, p := range parts {
@@ -86,23 +99,28 @@ func (t *tree) awaited(ctx context.Context, parts []part, shot string) (all []Aw
 			return nil, err
 		}
 		var lacking []int64
+		hasMissing := false
 		for _, f := range files {
 			if !f.isAccepted() {
-				lacking = append(lacking, f.frame)
+				lacking, hasMissing = append(lacking, f.frame), hasMissing || f.Ino == 0
 			}
 		}
 		if slices.Sort(lacking); len(lacking) > 0 {
-			all = append(all, Awaited{p.take.Name, p.take.ID, shot, p.Pattern, formatFrames(lacking)})
+			all = append(all, Awaited{p.take.Name, p.take.ID, shot, p.Pattern, formatFrames(lacking), hasMissing})
 		}
 	}
 	return all, nil
 }
 
-// awaitedFrom returns the name of the take that had yet to deliver a file which a task has opened or missed, or "".
+// awaitedFrom returns the name of the take that had yet to deliver a file which a task has opened, or missed by its name or in a listing, or "".
 func (t *Take) awaitedFrom(way string, f control.Opened) string {
 	for _, input := range t.Inputs {
 		for _, a := range input.Awaited {
-			if local, has := a.has(way, f.IsMissing); has && f.Receipt != (&Take{ID: a.ID}).receipt(local) {
+			if f.IsListing {
+				if a.HasMissing && way == path.Join(a.Shot, (Output{Pattern: a.Pattern}).dir()) {
+					return a.Take
+				}
+			} else if local, has := a.has(way, f.IsMissing); has && f.Receipt != (&Take{ID: a.ID}).receipt(local) {
 				return a.Take
 			}
 		}

@@ -152,7 +152,9 @@ func (t *tree) status(ctx context.Context, of *Take, parts []part, depth Depth) 
 		status.Unchecked, err = t.findHalfCopied(ctx, parts)
 	}
 	if err == nil {
-		err = t.findOutdated(ctx, made, &found, status)
+		if err = t.findOutdated(ctx, made, &found, status); errors.Is(err, fs.ErrPermission) {
+			status.Unchecked, err = fmt.Sprint("it is unchecked, since what its tasks have read cannot be looked at: ", err), nil
+		}
 	}
 	if err == nil && len(found.frames) == 0 {
 		err = t.findLosses(ctx, parts, depth, shards, &found)

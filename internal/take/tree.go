@@ -2,7 +2,9 @@ package take
 
 import (
 	"cmp"
+	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"path"
 	"path/filepath"
@@ -23,6 +25,7 @@ type tree struct {
 	// moment is when that state was, or zero for now. A live declaration counts only if it is older.
 	moment time.Time
 	shots  map[string]Takes
+	closed map[string]error    // Has those of the shots that the caller may not read.
 	shapes map[outputOf]uint32 // The usual one of each output that has been judged.
 }
 
@@ -33,7 +36,7 @@ type outputOf struct {
 
 // tree returns that of the shot alone.
 func (s Reader) tree() *tree {
-	return &tree{Reader: s, shots: map[string]Takes{}, shapes: map[outputOf]uint32{}}
+	return &tree{Reader: s, shots: map[string]Takes{}, closed: map[string]error{}, shapes: map[outputOf]uint32{}}
 }
 
 func prefixOf(dir string) string { return strings.TrimPrefix(path.Clean(dir)+"/", "./") }
@@ -45,7 +48,7 @@ func (t *tree) holds(at string) bool {
 // load returns a directory's takes.
 func (t *tree) load(prefix string) (Takes, error) {
 	if all, known := t.shots[prefix]; known {
-		return all, nil
+		return all, t.closed[prefix]
 	}
 	all, err := t.takesIn(prefix)
 	if err != nil {
@@ -58,13 +61,26 @@ func (t *tree) load(prefix string) (Takes, error) {
 	return all, nil
 }
 
-// loadAbove loads each directory on a path.
+// loadAbove loads each directory on a path, but for those that the caller may not look into.
 func (t *tree) loadAbove(at string) error {
 	for end := range len(at) + 1 {
-		if end == 0 || at[end-1] == '/' {
-			if _, err := t.load(at[:end]); err != nil && !isAbsent(err) {
-				return err
-			}
+		if end > 0 && at[end-1] != '/' {
+			continue
+		}
+		if _, err := t.load(at[:end]); errors.Is(err, fs.ErrPermission) {
+			t.shots[at[:end]], t.closed[at[:end]] = nil, err
+		} else if err != nil && !isAbsent(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOpen fails if the takes of a directory above a file could not be loaded.
+func (t *tree) checkOpen(file string) error {
+	for prefix, err := range t.closed {
+		if strings.HasPrefix(file, prefix) {
+			return err
 		}
 	}
 	return nil

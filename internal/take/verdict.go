@@ -143,6 +143,10 @@ func (j *judgement) loadAncestors() error {
 		} else if isMoved && len(all) > 0 {
 			j.faults = append(j.faults, "it is unchecked, since it has been moved within a shot that has takes: check that shot, or take a new snapshot")
 		}
+		concerns := func(t *Take) bool { return len(within(t.own(), j.dir)) > 0 }
+		if j.subject.Snapshot.Sequence == 0 && slices.ContainsFunc(all, concerns) { // All of a live shot can be seen.
+			j.held = prefix
+		}
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ const opOpened operation = "opened"
 type Opened struct {
 	Path            string
 	IsMissing       bool
+	IsListing       bool // It is a directory in a snapshot.
 	Size            uint64
 	Mtime           int64
 	client.TakeTask        // Of its stamp.
@@ -44,7 +45,7 @@ func serveOpened(in message, out *message, host TaskHost) error {
 }
 
 // Opened returns what the task has opened below a source, with paths from there.
-// The error is ENODATA if the mount does not know all of that, as after a remount.
+// The error is ENODATA if the mount does not know all of that, as after a remount from an earlier release.
 func (t *Task) Opened(source string) (all []Opened, _ error) {
 	for {
 		var out message

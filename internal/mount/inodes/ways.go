@@ -1,8 +1,8 @@
 package inodes
 
 import (
+	"path"
 	"slices"
-	"strings"
 
 	"github.com/realmfs/realmfs/internal/realm"
 )
@@ -25,7 +25,7 @@ func (t *Table[N]) WaysTo(file N, tops []uint64) (ways []Way) {
 	return ways
 }
 
-// WayTo is WaysTo for one name, which need not exist.
+// WayTo is WaysTo for one name, which need not exist. The name "." stands for the directory itself.
 func (t *Table[N]) WayTo(at Place[N], tops []uint64) (_ Way, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -41,5 +41,5 @@ func wayLocked[N any](dir *Inode[N], name string, tops []uint64) (_ Way, found b
 		names = append(names, dir.names[0].name)
 	}
 	slices.Reverse(names)
-	return Way{dir.ID.Ino, strings.Join(names, "/")}, true
+	return Way{dir.ID.Ino, path.Join(names...)}, true
 }

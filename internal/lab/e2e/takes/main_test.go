@@ -69,6 +69,7 @@ func TestCasesWithTheirOwnCluster(t *testing.T) {
 		"credentials": {Metas: 1, Stores: 3, TLS: true},
 		"faults":      {Metas: 3, Stores: 3},
 		"remounted":   {Metas: 1, Stores: 3},
+		"remount":     {Metas: 1, Stores: 3},
 		"lost-data":   {Metas: 1, Stores: 3},
 	} {
 		t.Run(name, func(t *testing.T) { play(t, start(t, options), "testdata/"+name+".bash") })

@@ -81,3 +81,12 @@ task glow1 1-1 'cp $dir/.snap/evening/bg.$f.png $dir/glow.$f.png'
 safe glow1
 realmfs take cancel "$shot" bg2
 requeue glow1 1 'of take "bg2", which has been cancelled'
+
+# A layer that a task misses in a listing counts too, and so does one that the kernel has been told is absent.
+layer mist1
+layer rim1
+draw rim1 1-4
+comp c5 @rim1
+exits 125 'which take "mist1" had not delivered' task c5 1-1 'ls $dir >/dev/null; '"$composite"
+realmfs pin "$there/render@rim1" -- test ! -e "$there/render/mist.0001.png"
+exits 125 'which take "mist1" had not delivered' task c5 1-1 '[[ -e $dir/mist.$f.png ]]; '"$composite"
