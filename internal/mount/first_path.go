@@ -5,6 +5,7 @@ import (
 	"path"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // A rename's second path may follow a link on another file system that is newer than the walk, so it needs a walk of its own (walks.go).
@@ -24,6 +25,7 @@ type firstPath struct {
 	entered                  passage // The origin, as the second path has found it.
 	retraced                 int     // How many of the steps.
 	isVoid                   bool    // The kernel has been told something untrue, and has yet to start again.
+	isRefused                bool    // Its latest lookup has had ESTALE for that.
 }
 
 type pathStep struct {
@@ -42,7 +44,9 @@ func passageOf(attr client.Attr) passage {
 	return passage{attr.Node, attr.Mode, attr.UID, attr.GID, attr.ACL}
 }
 
-func (p *firstPath) stop() { p.isRecording, p.isRetracing, p.isVoid = false, false, false }
+func (p *firstPath) stop() {
+	p.isRecording, p.isRetracing, p.isVoid, p.isRefused = false, false, false, false
+}
 
 // end returns the directory that the steps lead to.
 func (p *firstPath) end() client.Node {
@@ -96,7 +100,9 @@ func (r *request) lookUpStep(ctx context.Context, at client.Place) (client.Attr,
 	if w.first.note(w.told, at, attr) && r.confirmRetraced(w) {
 		attr, err = r.client.Lookup(w.walk.Context(r.ctx), at)
 	}
-	if w.first.isVoid { // It lasts until the next check of permissions, since the kernel repeats a lookup that has failed.
+	// What is found must be told, or the kernel would unmount all that is on it or below it. A check of permissions
+	// precedes every use of it. The mark lasts until that check, since the kernel repeats a lookup that has failed.
+	if w.first.isRefused = w.first.isVoid && isGone(err); w.first.isRefused {
 		return client.Attr{}, errWalkAgain
 	}
 	return attr, err
@@ -108,9 +114,14 @@ func (r *request) hasJumpedFromUntrueStep() bool {
 		return false
 	}
 	w := r.ownWalker()
-	if !w.first.isRetracing || w.mayCheck(r.node) && w.isInItsCall(r) {
+	if !w.first.isVoid && (!w.first.isRetracing || w.mayCheck(r.node) && w.isInItsCall(r)) {
 		return false
-	} else if w.watch.SystemCall(r.caller.Pid) != w.told.call || r.confirmRetraced(w) { // The count can grow within a call.
+	}
+	switch call := w.watch.SystemCall(r.caller.Pid); { // The count can grow within a call.
+	case w.first.isRefused, call != w.told.call && (call != caller.Unknown || !w.first.isVoid):
+		w.first.stop()
+		return false
+	case !w.first.isVoid && r.confirmRetraced(w):
 		return false
 	}
 	w.first.stop()

@@ -72,17 +72,23 @@ func mayBeFrame(file string) bool {
 func (r *request) noteOpened(attr client.Attr, flags uint32) {
 	p := attr.Provenance()
 	isTakes := p.Stamp.Take != 0 || p.Acceptance.Receipt != 0
-	if flags&syscall.O_ACCMODE == syscall.O_WRONLY || flags&(syscall.O_TRUNC|syscall.O_APPEND) != 0 || !isTakes && !attr.Node.ReadOnly() {
+	isWriteOnly := flags&syscall.O_ACCMODE == syscall.O_WRONLY || flags&syscall.O_APPEND != 0
+	if flags&syscall.O_TRUNC != 0 || !isTakes && !attr.Node.ReadOnly() {
 		return
 	}
 	for t, tops := range r.recordingTasks() {
+		if isWriteOnly && (p.Stamp.Take != t.Take.Take || attr.Size == 0) {
+			continue
+		}
 		ways := r.table.WaysTo(r.node, tops)
 		if len(ways) == 0 && isTakes {
 			r.tasks.dropOpened(t, attr.Node.Snapshot)
 		}
 		for _, way := range ways {
 			if p.Stamp.TakeTask != t.Take && (isTakes || mayBeFrame(way.Path)) {
-				r.tasks.addOpened(t, way, control.Opened{Size: attr.Size, Mtime: attr.Mtime, TakeTask: p.Stamp.TakeTask, Receipt: p.Acceptance.Receipt, ByHand: p.Acceptance.ByHand})
+				r.tasks.addOpened(t, way, control.Opened{
+					IsWriteOnly: isWriteOnly, Size: attr.Size, Mtime: attr.Mtime, TakeTask: p.Stamp.TakeTask, Receipt: p.Acceptance.Receipt, ByHand: p.Acceptance.ByHand,
+				})
 			}
 		}
 	}

@@ -44,11 +44,11 @@ func Mounted(dir string, snapshot client.Snapshot) (_ Subject, release func(), e
 		} else if opened = append(opened, live); child != "" && stat.Mnt_id != below.Mnt_id {
 			break
 		}
-		above := Ancestor{Child: child, Source: live.source}
+		above := Ancestor{Child: child, Source: live.source, IsSticky: stat.Mode&unix.S_ISVTX != 0}
 		if isHeld = isHeld && below.Ino != snapshot.Dir; isHeld {
 			in, err := live.inWay(snapshot, stat.Ino)
 			if isHeld = err == nil; isHeld {
-				above = Ancestor{child, in.source, true, child != "" && !in.leadsTo(child, heldBelow)}
+				above.Source, above.IsHeld, above.HasOther = in.source, true, child != "" && !in.leadsTo(child, heldBelow)
 				opened, heldBelow = append(opened, in), in
 			} else if child == "" || !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.EACCES) {
 				return Subject{}, nil, err
@@ -71,7 +71,7 @@ func openWay(dir string) (_ *Shot, stat unix.Statx_t, _ error) {
 	file, err := os.OpenFile(dir, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, stat, err
-	} else if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MNT_ID, &stat); err != nil {
+	} else if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MODE|unix.STATX_INO|unix.STATX_MNT_ID, &stat); err != nil {
 		return nil, stat, errors.Join(err, file.Close())
 	}
 	return newShot(dir, file), stat, nil

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 )
 
 // All of a task's frames are outdated once another take's file that it has read has been replaced, removed or
@@ -110,25 +111,47 @@ func (q *inquiry) follow(builder, source writer) {
 
 // records returns those of some tasks. One that is missing is nil.
 func (t *tree) records(ctx context.Context, writers []writer) ([]*reads, error) {
-	var files []file
-	for _, w := range writers {
-		files = append(files, file{path: w.record()}, file{path: w.record() + noReads})
-	}
-	if err := t.fill(files); err != nil {
+	names, err := t.findRecords(writers)
+	if err != nil {
 		return nil, err
 	}
-	exists, found := map[string]bool{}, make([]*reads, len(writers))
-	for _, f := range files {
-		exists[f.path] = f.IsRegular
-	}
+	found := make([]*reads, len(writers))
 	return found, each(ctx, len(writers), func(i int) (err error) {
-		if name := writers[i].record(); exists[name] {
-			found[i], err = t.readRecord(name)
-		} else if exists[name+noReads] {
+		if name := names[writers[i]]; strings.HasSuffix(name, noReads) {
 			found[i] = &reads{}
+		} else if name != "" {
+			found[i], err = t.readRecord(name)
 		}
 		return err
 	})
+}
+
+// findRecords returns their paths. It looks in a take's other places only for those that the usual one lacks.
+func (t *tree) findRecords(writers []writer) (map[writer]string, error) {
+	names, places := map[writer]string{}, map[*Take][]string{}
+	for _, w := range writers {
+		if places[w.take] == nil {
+			places[w.take] = w.take.places()
+		}
+	}
+	for i := 0; ; i++ {
+		var files []file
+		owners := map[string]writer{}
+		for _, w := range writers {
+			if names[w] == "" && i < len(places[w.take]) {
+				name := w.record(places[w.take][i])
+				owners[name], files = w, append(files, file{path: name}, file{path: name + noReads})
+			}
+		}
+		if err := t.fill(files); err != nil || len(files) == 0 {
+			return names, err
+		}
+		for _, f := range files {
+			if f.IsRegular {
+				names[owners[strings.TrimSuffix(f.path, noReads)]] = f.path
+			}
+		}
+	}
 }
 
 // filesRead returns what the tree has at each path that some tasks have read, if that may matter.
@@ -183,7 +206,7 @@ func (q *inquiry) whyOutdated(w writer, r *reads, now map[string]file) string {
 		switch maker := declarers.makerOf(f); {
 		case f.version() != read.Version:
 			if read.Accepted || slices.ContainsFunc(declarers, func(t *Take) bool { return !t.Cancelled }) {
-				return fmt.Sprintf("it has read %s, which has been replaced or removed since", read.Path)
+				return fmt.Sprintf("it has read %s, which has been replaced or removed since%s", read.Path, w.take.circleWith(declarers))
 			}
 		case maker != nil && maker.Cancelled:
 			return fmt.Sprintf("it has read %s of take %q, which has been cancelled", read.Path, maker.Name)
@@ -191,6 +214,19 @@ func (q *inquiry) whyOutdated(w writer, r *reads, now map[string]file) string {
 			f.part = &part{take: maker}
 			q.follow(w, writerOf(f))
 		}
+	}
+	return ""
+}
+
+// circleWith returns a remark if a take and one of its sources each have the other's outputs in an input.
+func (t *Take) circleWith(sources Takes) string {
+	sees := func(reader, other *Take) bool {
+		return slices.ContainsFunc(reader.Inputs, func(input Input) bool {
+			return len(within(other.own(), prefixOf(path.Join(reader.home, input.Path)))) > 0
+		})
+	}
+	if sees(t, t) && slices.ContainsFunc(sources, func(source *Take) bool { return sees(source, t) }) {
+		return " (if the two takes only copy each other's frames along, give them inputs without those, or each will outdate the other)"
 	}
 	return ""
 }

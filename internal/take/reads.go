@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -22,13 +24,19 @@ import (
 //	SHOT/.takes/.reads/TAKE-TASK        JSON of type reads. The names are the two ids, in 16 hexadecimal digits each.
 //	SHOT/.takes/.reads/TAKE-TASK.none   Empty. The task has read nothing that can outdate it.
 //
+// A task that may not write there puts its record into the directory of an output, as .reads-TAKE-TASK.
 // A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount has failed it,
 // or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
 
 const (
 	readsDir = Declarations + "/.reads"
 	noReads  = ".none"
+	// readsPrefix begins the name of a record in an output's directory.
+	readsPrefix = ".reads-"
 )
+
+// frameName spares the search for shots above each of the many other names that a program misses.
+var frameName = regexp.MustCompile(`(^|[/._-])[0-9]+(\.[A-Za-z][A-Za-z0-9]*){0,2}$`)
 
 // reads is what one task has read.
 type reads struct {
@@ -59,8 +67,18 @@ type writer struct {
 	task uint64
 }
 
-func (w writer) record() string {
-	return fmt.Sprintf("%s%s/%016x-%016x", w.take.home, readsDir, w.take.ID, w.task)
+// record returns the path of its record, if that is in a place of its take.
+func (w writer) record(place string) string {
+	return fmt.Sprintf("%s%016x-%016x", place, w.take.ID, w.task)
+}
+
+// places returns what the paths of its tasks' records may begin with, the usual one first.
+func (t *Take) places() []string {
+	places := []string{t.home + readsDir + "/"}
+	for _, dir := range t.outputDirs() {
+		places = append(places, t.home+prefixOf(dir)+readsPrefix)
+	}
+	return places
 }
 
 // newTaskID returns an even one for a process that serves many tasks, since that may deliver a frame twice.
@@ -90,12 +108,12 @@ func (f file) version() uint64 {
 
 // readsOf sorts out what a task has opened. The error says that it has read, or missed, a frame that another take had yet to deliver.
 func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered error) {
-	shots := map[string]Takes{}
+	shots := map[string]Takes{s.path: s.found}
 	for _, f := range opened {
 		absolute := snapshotStep.ReplaceAllString(f.Path, "$1")
 		way, err := filepath.Rel(s.path, absolute)
 		switch {
-		case err != nil, strings.Contains(absolute, "/"+Declarations+"/"):
+		case err != nil, strings.Contains(absolute, "/"+Declarations+"/"), f.IsWriteOnly && !t.declares(way): // That may be a log.
 			continue
 		case Takes(t.history()).withID(f.Take) != nil:
 			r.BuildsOn = append(r.BuildsOn, taskID{f.Take, f.Task})
@@ -104,14 +122,15 @@ func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered e
 			continue
 		}
 		owner := t.awaitedFrom(way, f)
-		if owner == "" && f.Take != 0 && f.Receipt == 0 {
-			owner = declarerOf(absolute, shots)
+		isMissingFrame := f.IsMissing && frameName.MatchString(way)
+		if owner == "" && (f.Take != 0 && f.Receipt == 0 || isMissingFrame) {
+			owner = declarerOf(absolute, shots, isMissingFrame)
 		}
 		if owner != "" && undelivered == nil {
 			undelivered = fmt.Errorf("the command has read, missed or listed %q, which take %q had not delivered when this take got its inputs: "+
 				"after 'realmfs take wait' for that one, begin a new take, or a fix with --input", way, owner)
 		}
-		if owner != "" || f.Take != 0 || f.Receipt != 0 || filepath.IsLocal(way) && !f.IsListing {
+		if owner != "" || f.Take != 0 || f.Receipt != 0 || isMissingFrame || filepath.IsLocal(way) && !f.IsListing {
 			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0, owner != "", nameAbove(s.path, way)})
 		}
 	}
@@ -130,13 +149,13 @@ func nameAbove(shot, way string) string {
 }
 
 // declarerOf returns the name of the newest take that declares an absolute path, or "". It takes the shots that it has looked at.
-func declarerOf(file string, shots map[string]Takes) string {
+func declarerOf(file string, shots map[string]Takes, isMissing bool) string {
 	for dir := filepath.Dir(file); dir != "/"; dir = filepath.Dir(dir) {
 		if _, known := shots[dir]; !known {
 			shots[dir] = takesAt(dir)
 		}
 		for _, t := range slices.Backward(shots[dir]) {
-			if t.declares(file[len(dir)+1:]) {
+			if t.declares(file[len(dir)+1:]) && (!isMissing || !t.Cancelled) {
 				return t.Name
 			}
 		}
@@ -173,20 +192,24 @@ func (r *recording) begin() error {
 
 // record stores a task's reads. It makes no declarations' directory, since a rollback may have removed that.
 func (s *Shot) record(w writer, r reads) error {
-	err := s.writeRecord(w.record(), r)
+	places := w.take.places()
+	err := s.writeRecord(w.record(places[0]), r)
 	if errors.Is(err, syscall.ENOENT) {
 		if all, _ := s.Takes(); all.withID(w.take.ID) == nil {
 			return nil
 		} else if _, err = (&dirMaker{shot: s}).makeDir(readsDir); err == nil { // An earlier release has begun the take.
-			err = s.writeRecord(w.record(), r)
+			err = s.writeRecord(w.record(places[0]), r)
 		}
+	}
+	for places = places[1:]; errors.Is(err, fs.ErrPermission) && len(places) > 0; places = places[1:] {
+		err = s.writeRecord(w.record(places[0]), r)
 	}
 	return err
 }
 
 // writeRecord needs no temporary name, since a part of the text counts as no record.
 func (s *Shot) writeRecord(name string, r reads) error {
-	dir, err := s.open(readsDir, unix.O_DIRECTORY|unix.O_PATH)
+	dir, err := s.open(filepath.Dir(name), unix.O_DIRECTORY|unix.O_PATH)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,13 @@ const (
 // ErrNoTake means that a shot has none of some name.
 var ErrNoTake = errors.New("the shot has no such take")
 
+var errUnsound = errors.New("not a sound declaration of a take")
+
+// isUnreadable reports whether an error of Takes is about the declarations themselves, or about the caller's rights.
+func isUnreadable(err error) bool {
+	return errors.Is(err, errUnsound) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ELOOP)
+}
+
 // Shot is an open directory that may have takes, live or in a snapshot. It stays the same one if another takes its path.
 type Shot struct {
 	Reader
@@ -131,7 +138,7 @@ func (s Reader) takesIn(home string) (Takes, error) {
 		return nil
 	})
 	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
-		return nil, fmt.Errorf("%q is not a sound declaration of a take: %w", path.Join(s.name, home, Declarations, names[i]), failures[i])
+		return nil, fmt.Errorf("%q is %w: %w", path.Join(s.name, home, Declarations, names[i]), errUnsound, failures[i])
 	}
 	slices.SortFunc(all, compareAge)
 	for i, t := range all {

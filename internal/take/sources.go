@@ -44,7 +44,7 @@ func (b *beginning) noteSources(ctx context.Context, input *Input, r Request) er
 	}
 	defer release()
 	j := newJudgement(subject, Wish{})
-	if err := j.loadAncestors(); err != nil {
+	if err := j.loadAncestors(ctx, true); err != nil {
 		return err
 	} else if _, err := j.load(j.dir); err != nil {
 		return err

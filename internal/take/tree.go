@@ -2,9 +2,7 @@ package take
 
 import (
 	"cmp"
-	"errors"
 	"io"
-	"io/fs"
 	"maps"
 	"path"
 	"path/filepath"
@@ -25,7 +23,7 @@ type tree struct {
 	// moment is when that state was, or zero for now. A live declaration counts only if it is older.
 	moment time.Time
 	shots  map[string]Takes
-	closed map[string]error    // Has those of the shots that the caller may not read.
+	closed map[string]error    // Has those of the shots whose takes cannot be read.
 	shapes map[outputOf]uint32 // The usual one of each output that has been judged.
 }
 
@@ -61,13 +59,13 @@ func (t *tree) load(prefix string) (Takes, error) {
 	return all, nil
 }
 
-// loadAbove loads each directory on a path, but for those that the caller may not look into.
+// loadAbove loads each directory on a path, but for those whose takes cannot be read.
 func (t *tree) loadAbove(at string) error {
 	for end := range len(at) + 1 {
 		if end > 0 && at[end-1] != '/' {
 			continue
 		}
-		if _, err := t.load(at[:end]); errors.Is(err, fs.ErrPermission) {
+		if _, err := t.load(at[:end]); isUnreadable(err) && !isAbsent(err) {
 			t.shots[at[:end]], t.closed[at[:end]] = nil, err
 		} else if err != nil && !isAbsent(err) {
 			return err

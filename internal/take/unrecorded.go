@@ -70,7 +70,7 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input, prefix 
 			return "", err
 		}
 		if slices.ContainsFunc(files, func(f file) bool {
-			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isLater || f.Mtime > since.UnixNano())
+			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isLater || cmp.Or(f.Written, f.Mtime) > since.UnixNano())
 		}) {
 			return source.Name, nil
 		}

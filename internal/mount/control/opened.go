@@ -12,11 +12,12 @@ import (
 
 const opOpened operation = "opened"
 
-// Opened is a file that a take's task has opened for reading, as it was then, or a name that the task has missed in a snapshot.
+// Opened is a file that a take's task has opened, as it was then, or a name that the task has missed in a snapshot.
 // Only those are listed that a take has written or accepted, or that are in a snapshot and have a number.
 type Opened struct {
 	Path            string
 	IsMissing       bool
+	IsWriteOnly     bool // Its own take has written it, and the task may keep some of those bytes.
 	IsListing       bool // It is a directory in a snapshot.
 	Size            uint64
 	Mtime           int64

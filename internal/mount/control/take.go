@@ -45,6 +45,8 @@ type File struct {
 	Abandoned             bool // It is the latter.
 	Dirty                 bool // This mount has changes to it that are not committed. The Provenance lacks those.
 	client.Provenance
+
+	Written int64 // See client.History.
 }
 
 // Seen is the contents of a file, with what is to be recorded of them.
@@ -117,7 +119,7 @@ func FileOf(entry client.Entry) File {
 	if a == nil {
 		return File{Name: entry.Name}
 	}
-	return File{entry.Name, a.Node.Ino, a.Generation, a.Size, a.Mtime, entry.Type == syscall.S_IFREG, a.Writing, a.Abandoned(), a.Dirty, a.Provenance()}
+	return File{entry.Name, a.Node.Ino, a.Generation, a.Size, a.Mtime, entry.Type == syscall.S_IFREG, a.Writing, a.Abandoned(), a.Dirty, a.Provenance(), a.History().Written}
 }
 
 // setFiles puts a gob of each entry in the Chunk.

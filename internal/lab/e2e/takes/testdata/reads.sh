@@ -66,6 +66,7 @@ comp c4
 task c4 1-4 "$composite"
 printf -v id %016x "$(jq -r .id "$shot/.takes/c4")"
 rm "$shot/.takes/.reads/$id"-*
+touch "$shot"/render/*
 verdict 0 'Safe to review'
 draw bg2 1-1 new
 requeue c4 1-4 'was not recorded'
