@@ -2,9 +2,7 @@ package take
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -31,6 +29,8 @@ type Ancestor struct {
 	IsHeld bool
 	// HasOther says that in the snapshot, Child does not lead to the directory that it leads to now.
 	HasOther bool
+	// IsSticky says that some who may declare takes there have no power over what lies below.
+	IsSticky bool
 }
 
 // Wish is what a verdict must find.
@@ -80,7 +80,7 @@ func Judge(ctx context.Context, subject Subject, wish Wish) (*Verdict, error) {
 	own, err := j.load(j.dir)
 	if err != nil {
 		return nil, err
-	} else if err := j.loadAncestors(); err != nil {
+	} else if err := j.loadAncestors(ctx, len(own.jobs()) > 0); err != nil {
 		return nil, err
 	}
 	v := &Verdict{IsShot: len(own.jobs()) > 0, IsTakesOwn: j.ownTake() != nil}
@@ -130,21 +130,44 @@ func newJudgement(subject Subject, wish Wish) *judgement {
 	return j
 }
 
-// loadAncestors notes a fault for each whose takes may concern the subject, and cannot be judged.
-func (j *judgement) loadAncestors() error {
+// loadAncestors notes a fault for each whose takes may concern the subject, and cannot be judged. It passes over those
+// if the subject can do without them. Their unaccepted frames are then unchecked all the same.
+func (j *judgement) loadAncestors(ctx context.Context, canDoWithout bool) error {
 	prefix, isMoved := j.dir, false
 	for _, above := range j.subject.Above {
 		prefix, isMoved = strings.TrimSuffix(prefix, above.Child+"/"), isMoved || above.HasOther
 		all, err := j.load(prefix)
-		if errors.Is(err, fs.ErrPermission) {
+		if err == nil && above.IsSticky {
+			all, err = j.unlessStrangers(ctx, all)
+			j.shots[prefix] = all
+		}
+		switch {
+		case isUnreadable(err) && (canDoWithout || above.IsSticky):
+			j.shots[prefix] = nil
+		case isUnreadable(err):
 			j.shots[prefix], j.faults = nil, append(j.faults, fmt.Sprint("it is unchecked, since the takes of a shot above it cannot be read: ", err))
-		} else if err != nil {
+		case err != nil:
 			return err
-		} else if isMoved && len(all) > 0 {
+		case isMoved && len(all) > 0 && !canDoWithout:
 			j.faults = append(j.faults, "it is unchecked, since it has been moved within a shot that has takes: check that shot, or take a new snapshot")
+		}
+		concerns := func(t *Take) bool { return len(within(t.own(), j.dir)) > 0 }
+		if j.subject.Snapshot.Sequence == 0 && slices.ContainsFunc(all, concerns) { // All of a live shot can be seen.
+			j.held = prefix
 		}
 	}
 	return nil
+}
+
+// unlessStrangers returns an ancestor's takes only if any of them has written or accepted a file in the subject, which takes the right to.
+func (j *judgement) unlessStrangers(ctx context.Context, all Takes) (Takes, error) {
+	for _, t := range all {
+		files, err := j.lookAtAll(ctx, within(t.own(), j.dir))
+		if err != nil || slices.ContainsFunc(files, func(f file) bool { return all.makerOf(f) != nil }) {
+			return all, err
+		}
+	}
+	return nil, nil
 }
 
 // surveyOptions load each shot that the survey comes across. That of a shot leaves the declared files to the takes.
@@ -154,6 +177,7 @@ func (j *judgement) surveyOptions(ctx context.Context, isShot bool) frames.Optio
 	if j.GoOn != nil { // A limit on names is not for those that the takes have.
 		options.GoOn = func(names uint64) error { return j.GoOn(names - min(names, declared)) }
 	}
+	options.Unaccepted = j.unaccepted
 	options.Takes = func(dir string, wanted *frames.Set) (*frames.Declared, error) {
 		prefix := prefixOf(path.Join(j.dir, dir))
 		all, err := j.load(prefix)
@@ -171,6 +195,21 @@ func (j *judgement) surveyOptions(ctx context.Context, isShot bool) frames.Optio
 		return j.declared(ctx, all, prefix)
 	}
 	return options
+}
+
+// unaccepted is frames.Options.Unaccepted.
+func (j *judgement) unaccepted(paths []string) (found []string, _ error) {
+	files := make([]file, len(paths))
+	for i, p := range paths {
+		files[i].path = j.dir + p
+	}
+	all, err := j.takes(), j.fill(files)
+	for _, f := range files {
+		if f.Stamp.Take != 0 && f.Acceptance.Receipt == 0 && all.withID(f.Stamp.Take) == nil {
+			found = append(found, f.path[len(j.dir):])
+		}
+	}
+	return found, err
 }
 
 // declared returns the paths in a directory that some takes answer for, or have given up. It is nil if all are cancelled.
