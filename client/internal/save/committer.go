@@ -64,6 +64,7 @@ type Committer struct {
 	beatAt    time.Time // When the last heartbeat that is over, answered or not, began.
 	beatDue   time.Time // When the heartbeat after the last answered one was due.
 	amongMany bool      // The cluster has so many sessions that they space out their heartbeats.
+	heldName  []byte    // See pb.HeartbeatReply.
 	saves     []byte    // For the next heartbeat.
 	meter     *activity.Meter
 	counters  Counters
@@ -79,6 +80,7 @@ type Committer struct {
 
 	writeBackMappings func(context.Context)          // See OnFlush.
 	dropPages         func(context.Context, tree.ID) // See OnReclaim.
+	isFrame, counts   func(name string) bool         // See KnowFrames. They may be nil.
 	rolledBack        func(*Inode)                   // See OnRolledBack.
 
 	writers     map[*File]bool    // The handles that are open for writing in this session.
