@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -87,7 +88,8 @@ func (r *request) noteOpened(attr client.Attr, flags uint32) {
 		for _, way := range ways {
 			if p.Stamp.TakeTask != t.Take && (isTakes || mayBeFrame(way.Path)) {
 				r.tasks.addOpened(t, way, control.Opened{
-					IsWriteOnly: isWriteOnly, Size: attr.Size, Mtime: attr.Mtime, TakeTask: p.Stamp.TakeTask, Receipt: p.Acceptance.Receipt, ByHand: p.Acceptance.ByHand,
+					IsWriteOnly: isWriteOnly, Size: attr.Size, Mtime: cmp.Or(attr.History().Written, attr.Mtime),
+					TakeTask: p.Stamp.TakeTask, Receipt: p.Acceptance.Receipt, ByHand: p.Acceptance.ByHand,
 				})
 			}
 		}

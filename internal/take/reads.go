@@ -1,6 +1,7 @@
 package take
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func newTaskID(servesMany bool) uint64 {
 }
 
 // version stands for a file's contents, in any snapshot, clone or copy. Stored records depend on it.
-// It goes by the mtime only if the stamp cannot tell, so that to touch a frame outdates nothing.
+// It goes by the time of their writing only if the stamp cannot tell.
 func version(f control.Opened) uint64 {
 	if f.IsMissing {
 		return 0
@@ -102,7 +103,7 @@ func version(f control.Opened) uint64 {
 
 func (f file) version() uint64 {
 	return version(control.Opened{
-		IsMissing: f.Ino == 0, Size: f.Size, Mtime: f.Mtime, TakeTask: f.Stamp.TakeTask, Receipt: f.Acceptance.Receipt, ByHand: f.Acceptance.ByHand,
+		IsMissing: f.Ino == 0, Size: f.Size, Mtime: cmp.Or(f.Written, f.Mtime), TakeTask: f.Stamp.TakeTask, Receipt: f.Acceptance.Receipt, ByHand: f.Acceptance.ByHand,
 	})
 }
 
@@ -181,7 +182,10 @@ func (r *recording) begin() error {
 	if !r.isKnown {
 		return nil
 	}
-	all, undelivered := r.shot.readsOf(r.take, r.opened)
+	var all reads
+	var undelivered error
+	r.Go(func() { all, undelivered = r.shot.readsOf(r.take, r.opened) }) // The caller's thread is in the task's namespace, and sees only its views.
+	r.Wait()
 	r.Go(func() {
 		if err := r.shot.record(r.writer, all); err != nil {
 			r.tell("what the command has read cannot be recorded, so any change to a take in its inputs will outdate its frames: %v", err)

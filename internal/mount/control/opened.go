@@ -20,7 +20,7 @@ type Opened struct {
 	IsWriteOnly     bool // Its own take has written it, and the task may keep some of those bytes.
 	IsListing       bool // It is a directory in a snapshot.
 	Size            uint64
-	Mtime           int64
+	Mtime           int64  // From before any touch.
 	client.TakeTask        // Of its stamp.
 	Receipt         uint64 // Of its acceptance.
 	ByHand          bool

@@ -17,9 +17,9 @@ rmdir "$shot/.snap/fg1"
 realmfs take wait "$shot" fg1
 comp c1 @fg1
 for try in first second; do
-  exits 125 '"render/bg.0004.png", which take "bg1" had not delivered' task c1 4-4 'cat $dir/bg.$f.png; '"$composite"
+  exits 125 '"render/bg.0004.png", which take "bg1" had not delivered' task c1 4-4 'cat $dir/bg.$f.png >/dev/null; '"$composite"
 done
-exits 125 '"render/bg.0003.png", which take "bg1" had not delivered' task c1 3-3 'cat $dir/bg.$f.png; '"$composite"
+exits 125 '"render/bg.0003.png", which take "bg1" had not delivered' task c1 3-3 'cat $dir/bg.$f.png >/dev/null; '"$composite"
 task c1 3-4 :
 requeue c1 1-4 'before that was delivered'
 task c1 1-2 "$composite"
@@ -68,6 +68,8 @@ printf -v id %016x "$(jq -r .id "$shot/.takes/c4")"
 rm "$shot/.takes/.reads/$id"-*
 touch "$shot"/render/*
 verdict 0 'Safe to review'
+realmfs sync "$shot" "$B/copy"
+realmfs take status "$B/copy" c4
 draw bg2 1-1 new
 requeue c4 1-4 'was not recorded'
 rmdir "$shot/.snap/c4"
