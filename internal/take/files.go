@@ -1,6 +1,7 @@
 package take
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,6 +149,9 @@ const (
 func (f file) isAccepted() bool {
 	return f.IsRegular && !f.Dirty && !f.isTwice && f.Acceptance.Receipt == f.receipt()
 }
+
+// written returns its mtime, from before any touch.
+func (f file) written() int64 { return cmp.Or(f.Written, f.Mtime) }
 
 // receipt returns the one that it has once its take has accepted it.
 func (f file) receipt() uint64 { return f.take.receipt(f.path[len(f.take.home):]) }

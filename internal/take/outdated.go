@@ -218,14 +218,9 @@ func (q *inquiry) whyOutdated(w writer, r *reads, now map[string]file) string {
 	return ""
 }
 
-// circleWith returns a remark if a take and one of its sources each have the other's outputs in an input.
+// circleWith returns a remark if a take and one of its sources have each other's outputs in their inputs.
 func (t *Take) circleWith(sources Takes) string {
-	sees := func(reader, other *Take) bool {
-		return slices.ContainsFunc(reader.Inputs, func(input Input) bool {
-			return len(within(other.own(), prefixOf(path.Join(reader.home, input.Path)))) > 0
-		})
-	}
-	if sees(t, t) && slices.ContainsFunc(sources, func(source *Take) bool { return sees(source, t) }) {
+	if slices.ContainsFunc(sources, t.isPeerOf) {
 		return " (if the two takes only copy each other's frames along, give them inputs without those, or each will outdate the other)"
 	}
 	return ""

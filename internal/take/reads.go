@@ -1,7 +1,6 @@
 package take
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -103,7 +102,7 @@ func version(f control.Opened) uint64 {
 
 func (f file) version() uint64 {
 	return version(control.Opened{
-		IsMissing: f.Ino == 0, Size: f.Size, Mtime: cmp.Or(f.Written, f.Mtime), TakeTask: f.Stamp.TakeTask, Receipt: f.Acceptance.Receipt, ByHand: f.Acceptance.ByHand,
+		IsMissing: f.Ino == 0, Size: f.Size, Mtime: f.written(), TakeTask: f.Stamp.TakeTask, Receipt: f.Acceptance.Receipt, ByHand: f.Acceptance.ByHand,
 	})
 }
 

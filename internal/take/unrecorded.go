@@ -38,8 +38,10 @@ func (t *tree) whyMayBeOutdated(ctx context.Context, reader *Take) (string, erro
 // changedIn returns the name of a take that has, or may have, changed in an input since that was pinned, or "".
 func (t *tree) changedIn(ctx context.Context, reader *Take, input Input, prefix string) (string, error) {
 	pinned := reader.pinned(input)
-	if len(input.Awaited) > 0 {
-		return input.Awaited[0].Take, nil
+	for _, a := range input.Awaited {
+		if source := t.takes().withID(a.ID); source == nil || !source.isPeerOf(reader) {
+			return a.Take, nil
+		}
 	}
 	var listed Takes
 	for i, name := range append([]string{input.Snapshot}, input.Takes...) {
@@ -69,8 +71,10 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input, prefix 
 		if err != nil {
 			return "", err
 		}
-		if slices.ContainsFunc(files, func(f file) bool {
-			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isLater || cmp.Or(f.Written, f.Mtime) > since.UnixNano())
+		if isBeside, err := t.ranBeside(ctx, reader, input, source, files); err != nil {
+			return "", err
+		} else if !isBeside && slices.ContainsFunc(files, func(f file) bool {
+			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isLater || f.written() > since.UnixNano())
 		}) {
 			return source.Name, nil
 		}
@@ -78,12 +82,35 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input, prefix 
 	return "", nil
 }
 
-// isMadeFrom reports whether a take has an input with another's outputs and none of its own, so that the other is not made from it.
-func (t *Take) isMadeFrom(other *Take) bool {
+// ranBeside reports whether two peers were rendered side by side, as layers are. It takes the other's files in the reader's input.
+func (t *tree) ranBeside(ctx context.Context, reader *Take, input Input, other *Take, files []file) (bool, error) {
+	pinned := reader.pinned(input).UnixNano()
+	wasAwaited := slices.ContainsFunc(input.Awaited, func(a Awaited) bool { return a.ID == other.ID })
+	hadBegun := slices.ContainsFunc(files, func(f file) bool { return f.isAccepted() && f.written() <= pinned })
+	if !other.isPeerOf(reader) || hadBegun && !wasAwaited {
+		return false, nil
+	}
+	own, err := t.lookAtAll(ctx, reader.own())
+	return slices.ContainsFunc(own, func(f file) bool { return f.Stamp.Take == reader.ID && f.written() > other.Begun.UnixNano() }), err
+}
+
+// hasInputWith reports whether one has some of another take's outputs, and some of the take's own or else none.
+func (t *Take) hasInputWith(other *Take, hasOwn bool) bool {
 	return slices.ContainsFunc(t.Inputs, func(input Input) bool {
 		prefix := prefixOf(path.Join(t.home, input.Path))
-		return len(within(t.own(), prefix)) == 0 && len(within(other.own(), prefix)) > 0
+		if strings.Trim(prefix, "./") == "" { // It is around the whole tree.
+			prefix = ""
+		}
+		return (len(within(t.own(), prefix)) > 0) == hasOwn && len(within(other.own(), prefix)) > 0
 	})
+}
+
+// isMadeFrom reports whether a take has an input that is plainly for another's outputs, so that the other is not made from it.
+func (t *Take) isMadeFrom(other *Take) bool { return t.hasInputWith(other, false) }
+
+// isPeerOf reports whether each of two takes has an input around the outputs of both, such as the shot or their scene's directory.
+func (t *Take) isPeerOf(other *Take) bool {
+	return t.hasInputWith(other, true) && other.hasInputWith(t, true) && !t.isMadeFrom(other) && !other.isMadeFrom(t)
 }
 
 // pinned returns a time at which an input had its state. A fix may have that from the take that it fixes.
