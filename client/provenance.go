@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -31,14 +32,14 @@ type Acceptance struct {
 	Shape   uint32 // It stands for a picture's size and channels, and is 0 for other files.
 }
 
-// Provenance leaves out this client's uncommitted changes. See Dirty.
+// Provenance includes this client's uncommitted changes, as Size and Mtime do. See Dirty.
 func (a Attr) Provenance() Provenance { return a.provenance }
 
 func provenanceOf(n *inode) (p Provenance) {
-	if s := n.Record().Stamp; s != nil {
+	if s := writelog.LatestStamp(n); s != nil {
 		p.Stamp = Stamp{string(s.Host), s.GetUid(), s.Uid != nil, TakeTask{Take: s.Take, Step: s.Step, Task: s.Task}, s.ForeignFrom < s.ForeignTo, s.Spoilt, s.Copied}
 	}
-	if a := n.Record().Acceptance; a != nil {
+	if a := n.Record().Acceptance; a != nil && len(*n.Uncommitted()) == 0 {
 		p.Acceptance = Acceptance{a.Receipt, a.Uid, a.ByHand, a.Shape}
 	}
 	return p

@@ -16,7 +16,7 @@ import (
 // newSnapshotUnfinished serves deploy/restic/restic-snapshot.
 func newSnapshotUnfinished() *cobra.Command {
 	return &cobra.Command{
-		Use: "unfinished DIR", Short: "Print the paths of the unfinished pictures and caches below DIR, each with a zero byte",
+		Use: "unfinished DIR", Short: "Print the paths of the unfinished files below DIR that may be frames, each with a zero byte",
 		Args: cobra.ExactArgs(1), Hidden: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			out := bufio.NewWriter(cmd.OutOrStdout())
@@ -36,7 +36,7 @@ func printUnfinished(out io.Writer, top, dir string) error {
 	for _, entry := range page.Entries {
 		if p := path.Join(dir, entry.Name); entry.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 			err = printUnfinished(out, top, p)
-		} else if entry.Writing && frames.IsRendered(entry.Name) {
+		} else if entry.Writing && frames.MayBeFrame(p) {
 			_, err = io.WriteString(out, p+"\x00")
 		}
 		if err != nil {

@@ -144,6 +144,11 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if err := r.checkRework(from.node, to.place); err != nil {
 		return r.status(err)
 	}
+	if flags == client.Exchange {
+		if err := r.checkRework(to.node, from.place); err != nil {
+			return r.status(err)
+		}
+	}
 	if to.Dir != from.Dir {
 		r.noteChangeOf(to.Dir)
 		err := r.noteTakenOut(from.node, to.Dir)

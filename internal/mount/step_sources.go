@@ -48,11 +48,11 @@ func (r *request) checkStepsSource(attr client.Attr, flags uint32) error {
 	at := r.table.NameOf(r.node, func(dir *node) bool { return cmp.Or(dir.task.Load(), t) == t }) // Its view may be covered.
 	plan, p := t.plan.Load(), attr.Provenance()
 	file := r.pathInShot(plan, at)
-	if reads {
+	if reads || attr.Size > 0 && flags&syscall.O_APPEND != 0 {
 		r.noteReread(t, file, attr)
 	}
 	if flags&openFlags != syscall.O_RDONLY {
-		r.isRework(t, file)
+		r.noteFrameWritten(t, file)
 	}
 	if !reads {
 		return nil

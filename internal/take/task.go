@@ -149,6 +149,10 @@ func planOf(begun *Take, own []part, dirs map[string]uint64) *control.Plan {
 	for way, ino := range dirs {
 		plan.Dirs[ino] = way
 	}
+	plan.LastSteps = map[frames.Output]uint32{}
+	for _, o := range begun.Outputs {
+		plan.LastSteps[frames.Output(o.Pattern)] = stepID(o.Step)
+	}
 	for _, t := range begun.history() {
 		planned := control.PlannedTake{ID: t.ID, Frames: runsOf(t.frames)}
 		for _, o := range t.Outputs {

@@ -18,6 +18,8 @@ type Plan struct {
 	Dirs  map[uint64]string // Those of the task's outputs, by their inodes.
 	Own   frames.Ranges     // The task's frames.
 	Takes []PlannedTake     // The task's own, the one that this fixes, and so on.
+	// LastSteps has the step that accepts each output of the task's own take.
+	LastSteps map[frames.Output]uint32
 }
 
 // PlannedTake is what a take declares.
@@ -51,6 +53,16 @@ func (p *Plan) IsOwn(file string) bool { return len(p.Takes) > 0 && p.Takes[0].h
 
 // IsOutput is IsOwn for any frame.
 func (p *Plan) IsOutput(file string) bool { return len(p.Takes) > 0 && p.Takes[0].has(file, anyFrame) }
+
+// IsLastStep reports whether a step is the one that accepts a file.
+func (p *Plan) IsLastStep(step uint32, file string) bool {
+	for output, last := range p.LastSteps {
+		if _, found := output.Frame(file); found && step == last {
+			return true
+		}
+	}
+	return false
+}
 
 // PlanOf returns as much as a command of level 4 has told of a task. It does not show which frames a
 // fix keeps, so a fix gets no outputs: to read an old frame then fails its task.

@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -81,6 +82,17 @@ func MayCount(name string) bool { return typeOf(name).kind != aside }
 
 // IsRendered reports whether a name is that of a picture or a cache, or a temporary name for one.
 func IsRendered(name string) bool { return typeOf(name).kind.isRendered() || finalName(name) != "" }
+
+// numberedDir matches a path with a number that may be a frame's, as that of sh010 or v003 is not.
+var numberedDir = regexp.MustCompile(`\d{4}|(^|[/._ -])\d+(/|$)`)
+
+// MayBeFrame reports whether a path is that of a picture or a cache, or that of a numbered file of an unknown kind.
+func MayBeFrame(file string) bool {
+	dir, name := path.Split(file)
+	t := typeOf(name)
+	isNumbered := strings.ContainsAny(name[:t.stemEnd]+name[t.suffixAt:], "0123456789") || numberedDir.MatchString(dir)
+	return IsRendered(name) || t.kind == unknown && isNumbered
+}
 
 // isRendered reports whether such a file must be finished, even if it is in no sequence.
 func (k kind) isRendered() bool { return k == picture || k == cache }

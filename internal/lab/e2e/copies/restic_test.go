@@ -3,6 +3,7 @@
 package copies
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -84,6 +85,35 @@ func TestHalfAFrameIsBackedUpApart(t *testing.T) {
 		[[ $(LC_ALL=C ls whole/shot | xargs) == '[a].1.exr.log a.1.exr render.log' ]]
 		tar -C whole -xf "$(find rest -name unfinished.tar)"`)
 	shell(t, r.disk, r.paths.Replace(`diff -r whole /farm/shows/.snap/monday`))
+}
+
+func TestUnfinishedFramesOfAnyKindAndSpellingAreBackedUpApart(t *testing.T) {
+	t.Parallel()
+	r, prelude := startRestic(t)
+	shell(t, r.first, `mkdir -p sh010/1001; echo whole >sh010/b.1.jxl`)
+	awaitAllFinished(t, r.first+"/sh010")
+	for _, name := range []string{"b.2.jxl", "1001/b.ptc", "b.1.jxl ", "$HOME$$.1.exr", "two\nlines.1.exr", "\xff.1.exr", "shots.sqlite3", "b.1.log"} {
+		beginFrame(t, r.first+"/sh010/"+name)
+	}
+	r.snapshot(t, "monday")
+	shell(t, r.disk, prelude+`backUp monday; restic restore latest --target whole; restic restore latest --tag monday-unfinished --target rest
+		[[ $(cd whole/sh010; find . -type f | LC_ALL=C sort | paste -sd '') == ./b.1.jxl./b.1.log./shots.sqlite3 ]]
+		tar -C whole -xf "$(find rest -name unfinished.tar)"`)
+	shell(t, r.disk, r.paths.Replace(`diff -r whole /farm/shows/.snap/monday`))
+}
+
+// A small stack limits a command line to 128 KiB, which these paths exceed.
+func TestABackupLeavesOutMoreFramesThanACommandLineHolds(t *testing.T) {
+	t.Parallel()
+	r, prelude := startRestic(t)
+	deep := strings.Repeat("/"+strings.Repeat("d", 250), 8)
+	shell(t, r.first, `echo whole >scene.nk; mkdir -p .`+deep)
+	for frame := range 70 {
+		beginFrame(t, fmt.Sprintf("%s%s/b.%d.exr", r.first, deep, frame))
+	}
+	r.snapshot(t, "monday")
+	shell(t, r.disk, prelude+`(ulimit -s 512; backUp monday 2>&1 | cut -c -200); restic restore latest --tag monday --target whole
+		[[ $(find whole -type f) == whole/scene.nk ]]`)
 }
 
 // The earlier snapshot goes as soon as the script has its list of changes.
