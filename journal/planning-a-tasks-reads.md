@@ -25,4 +25,6 @@ A task of one frame took 52 and 56 ms before and 50 and 52 after, in a take of 1
 | **Fail it when it writes a frame that it has read so** | Chosen. |
 
 A file that is renamed into place has its stamp already, so that rename is refused. `mv frame old; denoise old frame` is common, so the mount remembers which frame an inode was.
+The order does not matter: the shell opens `>frame` before the program reads. What the task writes after that read is spoilt, so nobody can accept it.
+The result of the step that accepts a file counts as every step's own. Of three steps in place, the first two can still be requeued together unnoticed, if the third has not written yet. To see that, a stamp would have to list all its steps.
 It cannot tell a step that works in place from one that only looks before it overwrites.
