@@ -71,10 +71,14 @@ func (c *Client) expect(ctx context.Context, at Place, expected *Expected) (*pb.
 	case roster.Level(c.router.Cluster()) >= level.Five:
 		return expected.encode(), nil
 	}
+	return nil, c.checkExpected(ctx, at, expected)
+}
+
+func (c *Client) checkExpected(ctx context.Context, at Place, expected *Expected) error {
 	if err := c.checkSubtree(ctx, at.Dir, expected.Below); err != nil {
-		return nil, err
+		return err
 	}
-	return nil, c.checkOccupant(ctx, at, expected.encode())
+	return c.checkOccupant(ctx, at, expected.encode())
 }
 
 func (c *Client) checkOccupant(ctx context.Context, at Place, expected *pb.Expected) error {

@@ -144,3 +144,27 @@ func TestAWriterWaitsForAnUndecidedRemovalThatCountsOnTheContents(t *testing.T) 
 		w.ok(f.Close(w.ctx))
 	})
 }
+
+func TestBeforeLevelFiveTheClientChecksWhatIsExpected(t *testing.T) {
+	withFile(t, func(w *world, file, elsewhere string) {
+		shot := path.Dir(path.Dir(file))
+		at, free, expected := w.placeOf(file), w.placeOf(file+".none"), w.asItIs(file)
+		expected.Below = &client.Subtree{Top: w.stat(w.a, shot).Node, At: new(w.placeOf(shot))}
+		check := func(at client.Place, expected *client.Expected) error {
+			return client.CheckExpected(w.a, w.ctx, at, expected)
+		}
+		w.ok(check(at, expected))
+		w.ok(check(at, &client.Expected{AnyFile: true}))
+		w.ok(check(free, &client.Expected{}))
+		w.fails(check(free, expected), syscall.ENOENT)
+		w.fails(check(at, &client.Expected{}), client.ErrUnexpected)
+		w.fails(check(w.placeOf(shot), &client.Expected{AnyFile: true}), client.ErrUnexpected)
+		for _, dir := range []string{path.Dir(file), shot} {
+			w.ok(w.b.FS().Rename(w.ctx, dir, elsewhere+"/moved", 0))
+			w.fails(check(at, expected), client.ErrUnexpected)
+			w.ok(w.b.FS().Rename(w.ctx, elsewhere+"/moved", dir, 0))
+		}
+		w.save(w.b, file, []byte("new"))
+		w.fails(check(at, expected), client.ErrUnexpected)
+	})
+}

@@ -8,11 +8,12 @@
 
 **Cause** A lookup gave a stand-in only if a write was waiting already.
 
-**Fix** A rename, an `unlink` or a `link` gets a stand-in whenever another client has the file's lease.
+**Fix** A rename, an `unlink` or a `link` gets a stand-in whenever another client has the file's lease and this mount has it open.
 
 **Cost** After such a rename, `/proc` calls the file deleted for programs on this machine that have it open, as it does after another mount's rename.
 
-**What is left** The wait can still happen if the mount cannot trace the call, or if the other client takes the lease and stops between the lookup and the kernel's locking of the file.
+**What is left** The wait can still happen if the mount cannot trace the call. It can also happen if, between the lookup and the kernel's locking of the file,
+the other client takes the lease and stops, or a program here first opens the file or truncates it by its path.
 A stand-in for every such call would end that, but would make each rename unmount a file that is a mount point, where it must give EBUSY.
 
 **Test** `TestARenameWaitsForNoWriteThatBeginsAfterItsLookups` and `TestRandomRacesOfNamesAndWrites`. Both fail on ebf2288e.
