@@ -54,7 +54,11 @@ func judged(ctx context.Context, s subject, goOn stepper) (take.Subject, error) 
 		if err != nil || at.Name == "" {
 			return whole, cmp.Or(err, error(syscall.ESTALE))
 		}
-		above, ancestor := subject{link: s.link, dir: at.Dir}, take.Ancestor{Child: at.Name}
+		attr, err := s.Stat(ctx, at.Dir, client.Recent)
+		if err != nil {
+			return whole, err
+		}
+		above, ancestor := subject{link: s.link, dir: at.Dir}, take.Ancestor{Child: at.Name, IsSticky: attr.Mode&syscall.S_ISVTX != 0}
 		if below.Sequence != 0 && below.dir.Ino != s.Dir {
 			if above.Snapshot, err = s.SnapshotBySequence(ctx, at.Dir, s.Sequence); unlessRemoved(err) != nil {
 				return whole, err

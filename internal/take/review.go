@@ -90,7 +90,8 @@ func (j *judgement) reviewJobs(ctx context.Context, r *Review) error {
 	var judged []part
 	for _, job := range all {
 		t, parts := job.newest, within(job.parts, j.dir)
-		if len(parts) == 0 {
+		later := job.replacedInPartBy(all)
+		if len(parts) == 0 || later != nil && isOutside(job.parts, j.ranges[t.home]) { // The shot has been shortened.
 			continue
 		} else if own != nil && t.home == j.dir && !shareSequence(slices.Concat(job.parts, t.parts()), own.parts()) {
 			r.LeftOut = append(r.LeftOut, t.Name)
@@ -99,7 +100,7 @@ func (j *judgement) reviewJobs(ctx context.Context, r *Review) error {
 		if err := j.addStatus(ctx, r, t, parts); err != nil {
 			return err
 		}
-		if later := job.replacedInPartBy(all); later != nil {
+		if later != nil {
 			r.refuse("take %q does not have all of the frames %s for %s, and is no fix of take %q: the two are mixed until you replace all of that one, or cancel it",
 				later.Name, t.root().Frames, parts[0].Pattern, t.Name)
 		}
@@ -116,6 +117,11 @@ func (j *judgement) reviewJobs(ctx context.Context, r *Review) error {
 		}
 	}
 	return nil
+}
+
+// isOutside takes nil for an unknown range.
+func isOutside(parts []part, wanted *frames.Set) bool {
+	return wanted != nil && !slices.ContainsFunc(parts, func(p part) bool { return slices.ContainsFunc(p.frames, wanted.Runs().Has) })
 }
 
 // ownTake returns the one whose snapshot is judged, or nil.

@@ -12,11 +12,13 @@ import (
 
 const opOpened operation = "opened"
 
-// Opened is a file that a take's task has opened for reading, as it was then, or a name that the task has missed in a snapshot.
+// Opened is a file that a take's task has opened, as it was then, or a name that the task has missed in a snapshot.
 // Only those are listed that a take has written or accepted, or that are in a snapshot and have a number.
 type Opened struct {
 	Path            string
 	IsMissing       bool
+	IsWriteOnly     bool // Its own take has written it, and the task may keep some of those bytes.
+	IsListing       bool // It is a directory in a snapshot.
 	Size            uint64
 	Mtime           int64
 	client.TakeTask        // Of its stamp.
@@ -44,7 +46,7 @@ func serveOpened(in message, out *message, host TaskHost) error {
 }
 
 // Opened returns what the task has opened below a source, with paths from there.
-// The error is ENODATA if the mount does not know all of that, as after a remount.
+// The error is ENODATA if the mount does not know all of that, as after a remount from an earlier release.
 func (t *Task) Opened(source string) (all []Opened, _ error) {
 	for {
 		var out message

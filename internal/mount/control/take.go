@@ -45,6 +45,8 @@ type File struct {
 	Abandoned             bool // It is the latter.
 	Dirty                 bool // This mount has changes to it that are not committed. The Provenance lacks those.
 	client.Provenance
+
+	Written int64 // See client.History.
 }
 
 // Seen is the contents of a file, with what is to be recorded of them.
@@ -117,7 +119,7 @@ func FileOf(entry client.Entry) File {
 	if a == nil {
 		return File{Name: entry.Name}
 	}
-	return File{entry.Name, a.Node.Ino, a.Generation, a.Size, a.Mtime, entry.Type == syscall.S_IFREG, a.Writing, a.Abandoned(), a.Dirty, a.Provenance()}
+	return File{entry.Name, a.Node.Ino, a.Generation, a.Size, a.Mtime, entry.Type == syscall.S_IFREG, a.Writing, a.Abandoned(), a.Dirty, a.Provenance(), a.History().Written}
 }
 
 // setFiles puts a gob of each entry in the Chunk.
@@ -138,12 +140,16 @@ func (m *message) setFiles(page client.Page) error {
 	return nil
 }
 
-// listFiles returns some of the entries that follow a name, in order. It asks again
-// if a file has gone while it was being listed, since a rename may have put another under its name.
-func listFiles(dir *os.File, after string, limit int) (files []File, more bool, err error) {
+// listFiles returns some of the entries that follow a name, in order.
+func listFiles(dir *os.File, after string, limit int) (files []File, more bool, _ error) {
+	return untilSettled(func() ([]File, bool, error) { return listFilesOnce(dir, after, limit) })
+}
+
+// untilSettled lists again if a file has gone while it was being listed, since a rename may have put another under its name.
+func untilSettled(list func() ([]File, bool, error)) (files []File, more bool, err error) {
 	const tries = 10
 	for range tries {
-		if files, more, err = listFilesOnce(dir, after, limit); !slices.ContainsFunc(files, func(f File) bool { return f.Ino == 0 }) {
+		if files, more, err = list(); !slices.ContainsFunc(files, func(f File) bool { return f.Ino == 0 }) {
 			break
 		}
 	}
