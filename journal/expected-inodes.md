@@ -31,19 +31,27 @@ On a refusal the kernel gets ESTALE and starts the call again, which it does onl
 | Always fail | Right, but three mounts that keep saving one file by rename would fail all the time. Before, none did. |
 | Go by the name | The old bugs. |
 | Give the second walk a node that nobody else uses, for the kernel to mark as dead | It ends the error, but a lookup does not say whether it is of a last name. Given to any other, such a node unmounts volumes in silence. Not built. |
-| **Fail if the kernel would move a directory, or kill one that lives on. Otherwise go by the name.** | Chosen. What the kernel does to the wrong file's node ends with the next lookup, but for one false inotify event. A directory's mark of death never ends. |
+| Fail if the kernel holds any directory | Built first. Four mounts that make and remove one scratch directory got ESTALE within seconds. |
+| Fail if it would move a directory, or kill one that lives on | Built next. A tester's three machines [published a directory by rename](fixed/bug-mount3-publishing-a-directory-gives-estale.md), and one round in ten failed. |
+| **Fail only if it would kill an empty directory that lives on** | Chosen (`internal/mount/raced_changes.go`). |
 
-We first failed for any directory. But machines that make and remove one scratch directory in turn meet two races often, and the directory that the kernel holds has then been removed anyway.
+| What the kernel holds in a last try | What the mount does |
+|---|---|
+| A file | Goes by the name. The kernel's mistake ends with the next lookup, but for one false inotify event. |
+| A directory that is to be moved | Moves whatever has the name, if the caller may. The table mirrors the kernel, so a guide puts `..` right. |
+| A victim that has been removed since | Goes by the name. |
+| A victim that has entries | Answers ENOTEMPTY, wherever it is by now. That is untrue only if it was empty for as long as it had the name. |
+| An empty victim | Expects that one. Its mark of death would never end. |
 
-A task of a take always names the very file that it moves, since it answers for that one.
-A thread that the mount has forgotten, after a remount or among 4,096 others, starts its call again.
+A target that was free is never expected, in either try: the kernel holds nothing there. A task always names the very directory that it moves, and a task of a take the very file, since they answer for those.
+A thread that the mount has forgotten, after a remount or among 4,096 others, starts its call again. In a last try the table's latest answer stands in.
 
 This replaced two guesses: the last thread to be told of each name, which served the sticky bit, and every directory's list of former names, from which the mount worked out which nodes might be dead.
 
 ## Costs
 
 No round trip is added. Each lookup writes one entry of a map, where it took the table's lock once or twice. A call that loses a race takes a second walk and a second commit.
-An `rmdir`, or a rename of or onto a directory, that loses two races gives ESTALE.
+The removal or replacement of an empty directory gives ESTALE if it loses two races, and the second has moved that directory away. So does a task's move of a directory that loses two.
 
 ## The test
 

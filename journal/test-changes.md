@@ -1795,8 +1795,8 @@ That went with the code that made them up, since no such mount is admitted.
 
 "Random calls that race" in `TestMounts` allowed no ESTALE. It failed once [a change had to find the directory that the kernel holds](expected-inodes.md): an exchange lost two races in one call.
 The old answer was success, at the price of a dead working directory or a wrong `..`, which the test did not look at. The kernel starts a call again only once, so one of the two has to give.
-The test is now **slightly looser**: it allows ESTALE from an `rmdir` or a move of a directory, if another call that changes a directory's name was under way at the same time. No limit, timing, workload or seed has changed.
-`TestRandomRacesOfNamesAndWrites` checks what the error protects, and two more tests refuse it for files, and for directories that are only made and removed.
+The test is now **slightly looser**: it allows ESTALE from an `rmdir` or the replacement of a directory, if another such call or an exchange was under way at the same time. No limit, timing, workload or seed has changed.
+`TestRandomRacesOfNamesAndWrites` checks what the error protects, and three more tests refuse it for files, for directories that have entries, and for those that are only made and removed.
 
 The unit tests of the mount's former guesses went with those. `TestAChangeGoesByWhatItsOwnThreadWasTold` replaces `TestOnlyWhatAThreadWasToldItselfCountsAsJudgedByTheKernel`.
 The two tests in `inodes/dead_test.go` keep their stories and demands, and now name the removed node. Only the check that a forgotten node leaves no list of former names has gone, with that list.

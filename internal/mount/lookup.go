@@ -114,7 +114,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil
 	}
-	if at.Dir.hasFailed() {
+	if at.Dir.hasFailed() || r.wouldLockTwoOpenFiles(attr.Node) {
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	}
@@ -122,9 +122,8 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
-	if r.mayLockBehindAWrite(attr.Node) || r.wouldLockTwoOpenFiles(attr.Node) {
-		r.enterStandIn(at, attr, &standIn{}, out)
-		return nil
+	if r.client.HasOtherWriter(attr.Node) && r.client.IsOpenForWriting(attr.Node) && r.systemCall().LocksFileAndDirectory() {
+		r.client.ProbeOtherWriter(attr.Node) // A write may begin to wait just after this answer.
 	}
 	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
 	switch {
@@ -186,16 +185,6 @@ func (r *request) mayBeRenamesTarget(file client.Node) bool {
 	return (!last.isComplete || last.foundThen == file) && r.systemCall().MayRename()
 }
 
-// mayLockBehindAWrite reports whether a write may take a file's lock before the caller does, and then wait for another client with it.
-// A file that is not open here keeps its node, since it may be a mount point, which a stand-in would unmount.
-func (r *request) mayLockBehindAWrite(file client.Node) bool {
-	return r.isOpenFile(file) && r.client.HasOtherWriter(file) && r.systemCall().LocksFileAndDirectory()
-}
-
-func (f *fileSystem) isOpenFile(id client.Node) bool {
-	return !id.IsDir() && len(f.table.OpenNodes(id)) > 0
-}
-
 // wouldLockTwoOpenFiles reports whether the lookup is of a rename's target, and the rename could deadlock on its usual node. It locks one file
 // and waits for the other, whose write may be waiting for a probe that needs the first lock (held_back.go). Nobody waits with a stand-in's.
 func (r *request) wouldLockTwoOpenFiles(target client.Node) bool {
@@ -203,7 +192,8 @@ func (r *request) wouldLockTwoOpenFiles(target client.Node) bool {
 		return false
 	}
 	last := r.ownWalker().lookups
-	return last.inARow == 2 && last.foundThen != target && r.isOpenFile(last.foundThen) && r.isOpenFile(target) && r.systemCall().MayRename()
+	return last.inARow == 2 && last.foundThen != target && r.client.IsOpenForWriting(last.foundThen) && r.client.IsOpenForWriting(target) &&
+		r.systemCall().MayRename()
 }
 
 // possibleSources returns the names under which the source of such a rename may have been found.

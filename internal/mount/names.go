@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -102,16 +101,13 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	defer r.end()
 	if f.tasks.isFixed(at.place) {
 		return fuse.EBUSY
-	} else if r.waitsUnlocked || !at.isKnown {
+	} else if r.waitsUnlocked || at.isGuess && !r.isLastTry {
 		return r.stale()
 	}
 	victim := f.dentryOf(at)
 	r.beganWithLookupOf(at.place)
-	remove := func(ctx context.Context) error {
-		return r.displacing(at, func(expected *client.Expected) error { return f.client.RemoveIf(ctx, at.ByID(), dir, expected) })
-	}
-	if err := r.removing([]*node{at.Dir}, []*dentry{victim}, remove); err != nil {
-		return r.changeStatus(err)
+	if err := r.removeName(at, dir); err != nil {
+		return r.status(err)
 	}
 	f.doubtLinks(victim)
 	f.table.Remove(victim)
@@ -138,7 +134,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		return fuse.EBUSY
 	}
 	flags, source, target := client.RenameFlags(in.Flags), f.dentryOf(from), f.dentryOf(to)
-	if flags == 0 && f.wouldKillItself(from, to) || r.waitsUnlocked || !from.isKnown || !to.isKnown {
+	if flags == 0 && f.wouldKillItself(from, to) || r.waitsUnlocked || (from.isGuess || to.isGuess) && !r.isLastTry {
 		return r.stale()
 	}
 	if err := r.checkRework(from.node, to.place); err != nil {
@@ -155,17 +151,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		}
 	}
 	r.beganWithLookupOf(from.place)
-	rename := func(ctx context.Context) error {
-		onto := func(expected *client.Expected) error {
-			return f.client.RenameIf(ctx, from.ByID(), to.ByID(), flags, r.expectedMover(from), expected)
-		}
-		if flags == client.Exchange {
-			return onto(r.expectedMover(to))
-		}
-		return r.displacing(to, onto)
-	}
-	if err := r.removing([]*node{from.Dir, to.Dir}, []*dentry{source, target}, rename); err != nil {
-		return r.changeStatus(err)
+	if err := r.moveName(from, to, flags); err != nil {
+		return r.status(err)
 	}
 	if to.Dir != from.Dir {
 		f.moves.shifts.Add(1)

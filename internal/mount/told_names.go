@@ -2,8 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"errors"
-	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,7 +12,7 @@ import (
 // A removal or a rename comes with names alone. But the kernel has checked and locked the nodes that the calling thread's lookups gave,
 // and will move those, or mark them as dead. Other threads may have been told otherwise since, because a revalidation takes no lock.
 // So the mount remembers what each thread was told, and the shard refuses the change if a name has come to lead elsewhere.
-// The kernel then starts the call once more. journal/expected-inodes.md has the reasons.
+// The kernel then starts the call once more (raced_changes.go). journal/expected-inodes.md has the reasons.
 
 // maxToldThreads is the fewest other threads that must look up a name before one is forgotten. Its call then starts again.
 const maxToldThreads = 4096
@@ -72,16 +70,21 @@ func (f *fileSystem) noteTold(thread uint32, at place, status fuse.Status, out *
 // operand is a name of a removal or a rename, as the kernel sees it.
 type operand struct {
 	place
-	node    *node // Nil if the name is free, or if that is unknown.
-	isKnown bool
+	node *node // Nil if the name is free.
+	// isGuess says that the thread's answer is unknown, and the node is the latest to anybody. Only a last try goes by that.
+	isGuess bool
 }
 
 func (f *fileSystem) operand(thread uint32, dir uint64, name string) operand {
 	o := operand{place: place{Dir: f.table.Node(dir), Name: name}}
 	if o.Dir.ID.Snapshot != 0 { // The kernel does keep these names, and none can be changed.
-		o.isKnown = true
-	} else {
-		o.node, o.isKnown = f.told.find(thread, o.place)
+		return o
+	}
+	told, known := f.told.find(thread, o.place)
+	if o.node, o.isGuess = told, !known; o.isGuess {
+		if latest := f.table.Dentry(o.place); latest != nil {
+			o.node = latest.Node()
+		}
 	}
 	return o
 }
@@ -94,44 +97,9 @@ func (f *fileSystem) dentryOf(o operand) *dentry {
 	return f.table.DentryOf(o.node, o.place)
 }
 
-// A call that has no try left would fail at a second race, and many machines may keep saving one file by rename. So
-// it then accepts what can do the kernel no lasting harm. Its mistake about a file ends with the next lookup.
-
-// expectedMover returns what the shard must find under a name whose owner gets another. Only a directory needs a permission for that,
-// but a task of a take answers for the very file that it moves.
-func (r *request) expectedMover(o operand) *client.Expected {
-	isTakes := r.origin != nil && slices.ContainsFunc(r.origin.Tasks, func(t *client.Task) bool { return t.Take.Take != 0 })
-	if r.isLastTry && o.node != nil && !o.node.ID.IsDir() && !isTakes {
-		return &client.Expected{AnyFile: true}
-	}
-	return o.exactly()
-}
-
-// displacing makes a change that takes a victim's name away. For another victim, the shard applies the sticky bit itself (sticky.go).
-func (r *request) displacing(victim operand, change func(*client.Expected) error) error {
-	if r.isLastTry && (victim.node == nil || !victim.node.ID.IsDir()) {
-		return change(nil)
-	}
-	err := change(victim.exactly())
-	if r.isLastTry && errors.Is(err, client.ErrUnexpected) { // A directory that has been removed may as well be marked as dead.
-		if attr, statErr := r.client.Stat(r.ctx, victim.node.ID, client.Latest); isGone(statErr) || statErr == nil && attr.Links == 0 {
-			return change(nil)
-		}
-	}
-	return err
-}
-
 func (o operand) exactly() *client.Expected {
 	if o.node == nil {
 		return &client.Expected{}
 	}
 	return &client.Expected{Node: o.node.ID}
-}
-
-// changeStatus is status for a change that has said what it expects.
-func (r *request) changeStatus(err error) fuse.Status {
-	if errors.Is(err, client.ErrUnexpected) {
-		return r.stale()
-	}
-	return r.status(err)
 }

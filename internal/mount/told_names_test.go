@@ -24,8 +24,8 @@ func TestAChangeGoesByWhatItsOwnThreadWasTold(t *testing.T) {
 	want := func(thread uint32, name string, ino uint64, known bool) {
 		t.Helper()
 		o := f.operand(thread, fuse.FUSE_ROOT_ID, name)
-		if got := o.exactly().Node.Ino; got != ino || o.isKnown != known {
-			t.Errorf("for thread %d, %s is inode %d, known: %v", thread, name, got, o.isKnown)
+		if got := o.exactly().Node.Ino; got != ino || o.isGuess == known {
+			t.Errorf("for thread %d, %s is inode %d, known: %v", thread, name, got, !o.isGuess)
 		}
 	}
 	lookUp(7, "source", 100)

@@ -8,9 +8,10 @@
 
 **Cause** A lookup gave a stand-in only if a write was waiting already.
 
-**Fix** A rename, an `unlink` or a `link` gets a stand-in whenever another client has the file's lease and this mount has it open.
+**Fix** If this mount has the file open for writing and another has its lease, the lookup of a rename, an `unlink` or a `link` asks for that lease, as the write would, and gives it up at once.
+It then gives a stand-in only if the holder does not answer. The first fix gave one without asking, and [broke plain use](bug-mount3-own-rename-of-a-shared-log-is-unseen.md).
 
-**Cost** After such a rename, `/proc` calls the file deleted for programs on this machine that have it open, as it does after another mount's rename.
+**Cost** Such a call makes the other writer commit, and waits for that, or 200 ms at most.
 
 **What is left** The wait can still happen if the mount cannot trace the call. It can also happen if, between the lookup and the kernel's locking of the file,
 the other client takes the lease and stops, or a program here first opens the file or truncates it by its path.

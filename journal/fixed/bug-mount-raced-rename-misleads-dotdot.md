@@ -10,6 +10,6 @@
 
 **Fix** The mount goes by what the renaming thread was told, and [the shard refuses any other directory](../expected-inodes.md).
 
-**Cost** A second race in one call gives ESTALE. Until the cluster is at level 5 the shard may still move the other directory, but the table then mirrors the kernel, and a guide puts that right.
+**Cost** After a second race in one call, and until the cluster is at level 5, the shard may still move the other directory, but the table then mirrors the kernel, and a guide puts that right.
 
 **Test** `TestAChangeOfADirectoryThatIsSwappedMeanwhileSparesItsUsers` and `TestRandomRacesOfNamesAndWrites`. Both fail on ebf2288e.

@@ -10,6 +10,6 @@
 
 **Fix** The mount tells the shard what the calling thread's lookup has found, and [the shard refuses anything else](../expected-inodes.md). The kernel then starts again. A raced `unlink` no longer tells the watchers of the wrong file that it has gone, either.
 
-**Cost** A second race in one call gives ESTALE. Until the cluster is at level 5 the race is only narrower.
+**Cost** A second race in one call can give ESTALE. Until the cluster is at level 5 the race is only narrower.
 
 **Test** `TestAChangeOfADirectoryThatIsSwappedMeanwhileSparesItsUsers`, `TestARemovalOfAFileThatIsSwappedMeanwhileSparesItsWatchers` and `TestRandomRacesOfNamesAndWrites`. All fail on ebf2288e.

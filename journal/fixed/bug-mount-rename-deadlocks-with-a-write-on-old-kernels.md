@@ -8,9 +8,9 @@
 
 **Cause** The kernel's rename had one file's lock, and waited for the other's. The write had that one, and waited for the mount's mapped writes. Before Linux 6.16 those wait for a probe, which needed the first lock.
 
-**Fix** On such a kernel, a rename's target gets a stand-in if both files are open on this mount. The rename then waits for no lock while it has the source's.
+**Fix** On such a kernel, a rename's target gets a stand-in if both files are open for writing on this mount. The rename then waits for no lock while it has the source's.
 A stand-in for the source would also do, but `/proc` would call each file deleted that is renamed before its close.
 
-**Cost** On those kernels, inotify does not tell of the end of an open file that an open one replaces. A file that is first opened after the rename's lookups is not covered.
+**Cost** On those kernels, inotify does not tell of the end of such a target. A file that is first opened after the rename's lookups is not covered.
 
 **Test** `TestOnAnOldKernelAMappedFileReplacesOneThatIsBeingWritten`, which hangs without the fix.

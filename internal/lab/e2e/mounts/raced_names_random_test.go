@@ -148,7 +148,7 @@ func (r *raceRound) addMoves(mount int, onlySwaps bool) {
 	}
 }
 
-// raceErrors are what a change of a directory may get. ESTALE takes two races in one call.
+// raceErrors are what a change of a directory may get. ESTALE takes two races for an empty one in one call.
 var raceErrors = []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ESTALE}
 
 // addSaves has a mount rename files, which nothing may fail.

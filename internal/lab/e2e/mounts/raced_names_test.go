@@ -148,6 +148,60 @@ func TestNoRaceFailsTheRemovalOfADirectoryThatOthersRemoveAndMakeAgain(t *testin
 	together(t, users...)
 }
 
+func TestNoRaceFailsThePublishingOfADirectory(t *testing.T) {
+	t.Parallel()
+	cluster, d := startAsRoot(t, 3)
+	check(t, os.Mkdir(d.a+"/old", 0o755))
+	var publishers []func() error
+	for i := range 3 {
+		mount := cluster.MountPath(i)
+		publishers = append(publishers, func() (err error) {
+			for n, next := 0, fmt.Sprint(mount, "/new.", i); n < 100 && err == nil; n++ {
+				aside := fmt.Sprint(mount, []string{"/old.", "/old/"}[n%2], i, ".", n)
+				err = errors.Join(os.MkdirAll(next+"/textures", 0o755), allow(unix.Rename(mount+"/current", aside), syscall.ENOENT),
+					allow(unix.Rename(next, mount+"/current"), syscall.ENOTEMPTY))
+			}
+			return err
+		})
+	}
+	together(t, publishers...)
+}
+
+func TestARemountFailsNoRacedSaveByRename(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startAsRoot(t, 3)
+	var savers []func() error
+	for i := range 6 {
+		mount := cluster.MountPath(i % 3)
+		temporary := fmt.Sprint(mount, "/status.", i)
+		savers = append(savers, func() error {
+			return errors.Join(unix.Mknod(temporary, 0o644, 0), unix.Rename(temporary, mount+"/status"))
+		})
+	}
+	beside(t, func() (err error) {
+		for i := 0; i < 36 && err == nil; i++ {
+			err = remount(t, cluster.MountPath(i%3))
+		}
+		return err
+	}, savers...)
+}
+
+func TestTheRenameOfALogThatTwoMountsWriteKeepsItsDescriptorsPath(t *testing.T) {
+	t.Parallel()
+	_, d := startAsRoot(t, 2)
+	var paths []string
+	for i := range 5 { // A holder that takes over 200 ms to hand the lease over counts as stuck.
+		name := fmt.Sprint("/log", i)
+		ours := open(t, d.a+name, os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+		_, err := open(t, d.b+name, os.O_WRONLY|os.O_APPEND).WriteString("line\n")
+		check(t, errors.Join(err, unix.Rename(d.a+name, d.a+name+".1")))
+		if paths = append(paths, pathOf(t, ours)); paths[i] == d.a+name+".1" {
+			return
+		}
+	}
+	t.Errorf("the descriptors' paths are %q", paths)
+}
+
 func allow(err error, allowed ...syscall.Errno) error {
 	if slices.ContainsFunc(allowed, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
 		return nil

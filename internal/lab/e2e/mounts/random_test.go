@@ -228,12 +228,12 @@ func testRandomCalls(t *testing.T, d dirs) {
 
 // testRacingCalls makes the same calls all at once. None may show the kernel's
 // walking again, as ESTALE, or fail in any way that a local disk would not. The exception is the
-// removal or move of a directory, if another call has changed the name of one meanwhile.
+// removal or replacement of a directory, if another call has moved one meanwhile.
 func testRacingCalls(t *testing.T, d dirs) {
 	usual := []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ENOTDIR, syscall.EISDIR}
 	check(t, plant(d.a+"/top"))
 	var tasks []func() error
-	var begun, ended atomic.Int64 // The calls that may change a directory's name.
+	var begun, ended atomic.Int64 // The moves of directories, and the calls that are judged by those.
 	for seed, mount := range []string{d.a, d.a, d.a, d.b, d.b, d.b} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		view, err := openTree(mount + "/top")
@@ -243,13 +243,13 @@ func testRacingCalls(t *testing.T, d dirs) {
 			call := randomCall(random, step)
 			verb, _, _ := strings.Cut(call.text, " ")
 			endedBefore := ended.Load()
-			if slices.Contains([]string{"mkdir", "rmdir", "move"}, verb) {
+			if verb == "rmdir" || verb == "move" {
 				begun.Add(1)
 				defer ended.Add(1)
 			}
 			_, err := call.run(view)
 			errno, _ := errors.AsType[syscall.Errno](err)
-			if errno == syscall.ESTALE && (verb == "rmdir" || verb == "move") && begun.Load()-endedBefore > 1 {
+			if errno == syscall.ESTALE && (verb == "rmdir" || verb == "move" && strings.HasSuffix(call.text, " 0")) && begun.Load()-endedBefore > 1 {
 				return nil
 			} else if err != nil && !slices.Contains(usual, errno) {
 				return fmt.Errorf("%s: %w", call.text, err)
