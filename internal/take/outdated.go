@@ -34,15 +34,14 @@ func (s staleness) compare(other staleness) int {
 type inquiry struct {
 	*tree
 
-	stale      map[writer]staleness
-	builders   map[writer][]writer // Has each task that has been met, with those that have read its files.
-	next       []writer            // Those that have yet to be looked at.
-	unrecorded map[*Take]string
+	stale    map[writer]staleness
+	builders map[writer][]writer // Has each task that has been met, with those that have read its files.
+	next     []writer            // Those that have yet to be looked at.
 }
 
 // outdated returns why, for each of some tasks whose frames are. It may have others too.
 func (t *tree) outdated(ctx context.Context, writers []writer) (map[writer]staleness, error) {
-	q := &inquiry{tree: t, stale: map[writer]staleness{}, builders: map[writer][]writer{}, next: writers, unrecorded: map[*Take]string{}}
+	q := &inquiry{tree: t, stale: map[writer]staleness{}, builders: map[writer][]writer{}, next: writers}
 	for _, w := range writers {
 		q.builders[w] = nil
 	}
@@ -63,6 +62,7 @@ func (t *tree) outdated(ctx context.Context, writers []writer) (map[writer]stale
 }
 
 func (s staleness) passedOn(from, to writer) staleness {
+	s.isCertain = s.isCertain && to.task != 0
 	if from.take.root() != to.take.root() {
 		s.why = fmt.Sprintf("it has read frames of take %q that are outdated themselves, and must be rendered again first", from.take.Name)
 	}
@@ -82,12 +82,14 @@ func (q *inquiry) step(ctx context.Context) error {
 		return err
 	}
 	for i, w := range writers {
-		fault, isKnown := q.unrecorded[w.take]
-		if records[i] != nil {
+		var fault string
+		switch {
+		case records[i] != nil:
 			fault = q.whyOutdated(w, records[i], now)
-		} else if !isKnown {
+		case w.task != 0:
+			q.follow(w, writer{take: w.take})
+		default: // That stands for all the take's tasks that have no record.
 			fault, err = q.whyMayBeOutdated(ctx, w.take)
-			q.unrecorded[w.take] = fault
 		}
 		if err != nil {
 			return err

@@ -35,8 +35,8 @@ const (
 	readsPrefix = ".reads-"
 )
 
-// frameName spares the search for shots above each of the many other names that a program misses.
-var frameName = regexp.MustCompile(`(^|[/._-])[0-9]+(\.[A-Za-z][A-Za-z0-9]*){0,2}$`)
+// library matches most of the numbered names that programs miss. The search for shots above each would cost many calls.
+var library = regexp.MustCompile(`\.(so(\.[0-9]+)*|pyc?)$`)
 
 // reads is what one task has read.
 type reads struct {
@@ -122,7 +122,7 @@ func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered e
 			continue
 		}
 		owner := t.awaitedFrom(way, f)
-		isMissingFrame := f.IsMissing && frameName.MatchString(way)
+		isMissingFrame := f.IsMissing && !library.MatchString(way)
 		if owner == "" && (f.Take != 0 && f.Receipt == 0 || isMissingFrame) {
 			owner = declarerOf(absolute, shots, isMissingFrame)
 		}

@@ -13,19 +13,19 @@ import (
 // A task that has left no record may have read any file of its inputs. Its frames stand only
 // if the declarations and the files' times show that no other take has changed any of those.
 
-// whyMayBeOutdated returns "" if they do.
-func (t *tree) whyMayBeOutdated(ctx context.Context, reader *Take) (string, error) {
+// whyMayBeOutdated returns "" if they do, and follows those files to their tasks.
+func (q *inquiry) whyMayBeOutdated(ctx context.Context, reader *Take) (string, error) {
 	for _, input := range reader.Inputs {
 		at := path.Join(reader.home, input.Path)
-		if strings.Trim(at, "./") == "" || strings.HasPrefix(t.held, prefixOf(at)) { // It is around all that can be seen.
-			at = path.Clean(t.held)
-		} else if !t.holds(at) {
+		if strings.Trim(at, "./") == "" || strings.HasPrefix(q.held, prefixOf(at)) { // It is around all that can be seen.
+			at = path.Clean(q.held)
+		} else if !q.holds(at) {
 			continue
 		}
-		if err := t.loadAbove(prefixOf(at)); err != nil {
+		if err := q.loadAbove(prefixOf(at)); err != nil {
 			return "", err
 		}
-		source, err := t.changedIn(ctx, reader, input, prefixOf(at))
+		source, err := q.changedIn(ctx, reader, input, prefixOf(at))
 		if err != nil {
 			return "", err
 		} else if source != "" {
@@ -36,24 +36,24 @@ func (t *tree) whyMayBeOutdated(ctx context.Context, reader *Take) (string, erro
 }
 
 // changedIn returns the name of a take that has, or may have, changed in an input since that was pinned, or "".
-func (t *tree) changedIn(ctx context.Context, reader *Take, input Input, prefix string) (string, error) {
+func (q *inquiry) changedIn(ctx context.Context, reader *Take, input Input, prefix string) (string, error) {
 	pinned := reader.pinned(input)
 	for _, a := range input.Awaited {
-		if source := t.takes().withID(a.ID); source == nil || !source.isPeerOf(reader) {
+		if source := q.takes().withID(a.ID); source == nil || !source.isPeerOf(reader) {
 			return a.Take, nil
 		}
 	}
 	var listed Takes
 	for i, name := range append([]string{input.Snapshot}, input.Takes...) {
-		source := t.shots[reader.home].Named(name)
+		source := q.shots[reader.home].Named(name)
 		if listed = append(listed, source.history()...); source == nil && i > 0 || source != nil && source.Cancelled {
 			return name, nil
 		}
 	}
-	all, own := t.takes(), reader.parts()
+	all, own := q.takes(), reader.parts()
 	for i, source := range all {
 		parts := within(source.own(), prefix)
-		if len(parts) == 0 || shareSequence(own, parts) || source.isMadeFrom(reader) {
+		if len(parts) == 0 || shareSequence(own, parts) || source.isMadeFrom(reader) && !reader.isMadeFrom(source) {
 			continue
 		}
 		replaces := slices.ContainsFunc(all[:i], func(older *Take) bool {
@@ -65,33 +65,33 @@ func (t *tree) changedIn(ctx context.Context, reader *Take, input Input, prefix 
 		}
 		since := pinned
 		if input.Snapshot != "" && !slices.Contains(listed, source) && (replaces || len(listed) == 0) {
-			since = cmp.Or(t.shots[reader.home].Named(input.Snapshot), &Take{Begun: time.Unix(0, 0)}).Begun // Any other snapshot may be of any age.
+			since = cmp.Or(q.shots[reader.home].Named(input.Snapshot), &Take{Begun: time.Unix(0, 0)}).Begun // Any other snapshot may be of any age.
 		}
-		files, err := t.lookAtAll(ctx, parts)
+		files, err := q.lookAtAll(ctx, parts)
 		if err != nil {
 			return "", err
 		}
-		if isBeside, err := t.ranBeside(ctx, reader, input, source, files); err != nil {
-			return "", err
-		} else if !isBeside && slices.ContainsFunc(files, func(f file) bool {
+		if !replaces && reader.ranBeside(source, input, files) {
+			continue
+		} else if slices.ContainsFunc(files, func(f file) bool {
 			return (f.isAccepted() || f.Stamp.Take == source.ID) && (source.Cancelled || isLater || f.written() > since.UnixNano())
 		}) {
 			return source.Name, nil
+		}
+		for _, f := range files {
+			if f.isAccepted() {
+				q.follow(writer{take: reader}, writerOf(f))
+			}
 		}
 	}
 	return "", nil
 }
 
-// ranBeside reports whether two peers were rendered side by side, as layers are. It takes the other's files in the reader's input.
-func (t *tree) ranBeside(ctx context.Context, reader *Take, input Input, other *Take, files []file) (bool, error) {
-	pinned := reader.pinned(input).UnixNano()
+// ranBeside reports whether a peer was still being rendered when a take got an input, as layers are. It takes the peer's files in that.
+func (t *Take) ranBeside(other *Take, input Input, files []file) bool {
+	pinned := t.pinned(input).UnixNano()
 	wasAwaited := slices.ContainsFunc(input.Awaited, func(a Awaited) bool { return a.ID == other.ID })
-	hadBegun := slices.ContainsFunc(files, func(f file) bool { return f.isAccepted() && f.written() <= pinned })
-	if !other.isPeerOf(reader) || hadBegun && !wasAwaited {
-		return false, nil
-	}
-	own, err := t.lookAtAll(ctx, reader.own())
-	return slices.ContainsFunc(own, func(f file) bool { return f.Stamp.Take == reader.ID && f.written() > other.Begun.UnixNano() }), err
+	return other.isPeerOf(t) && (wasAwaited || !slices.ContainsFunc(files, func(f file) bool { return f.isAccepted() && f.written() <= pinned }))
 }
 
 // hasInputWith reports whether one has some of another take's outputs, and some of the take's own or else none.

@@ -8,7 +8,7 @@
 
 **Cause** `begin` looks only at and above an input, and misses outside the shot were dropped. Besides, the task looked for other shots from the thread that had entered its namespace, and so saw none.
 
-**Fix** A missed name that ends like a frame's is recorded, and fails the task if a take declares it. That search runs on another thread. See [recording what tasks read](../recording-what-tasks-read.md).
+**Fix** A missed numbered name is recorded, and fails the task if a take declares it. That search runs on another thread. See [recording what tasks read](../recording-what-tasks-read.md).
 
 **Cost** A few lookups for each directory in which such a name is missed.
 

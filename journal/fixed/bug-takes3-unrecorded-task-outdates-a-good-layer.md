@@ -8,8 +8,8 @@
 
 **Cause** Such a task was blamed for each change in its inputs, and `take wait` took that for final.
 
-**Fix** A remount carries the list. A user who may not write in `.takes` puts her record beside the frames. Layers that were rendered side by side, each from an input around both, do not count as each other's sources. `wait` goes on unless a record shows the fault. See [recording what tasks read](../recording-what-tasks-read.md).
+**Fix** A remount carries the list. A user who may not write in `.takes` puts her record beside the frames. First takes of layers that were rendered side by side, each from an input around both, do not count as each other's sources. `wait` goes on unless a record shows the fault. See [recording what tasks read](../recording-what-tasks-read.md).
 
-**Cost** An unrecorded comp that overlaps in time with its source, where both have such an input, is not outdated. Nor was it in the last release.
+**Cost** Beside a retake of another layer in its input, a running worker's take is safe only once that worker has ended.
 
 **Test** `TestCases/workers` and `TestCases/neighbours`, in `internal/lab/e2e/takes`.

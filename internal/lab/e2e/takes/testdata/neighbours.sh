@@ -28,9 +28,9 @@ requeue fg 1 outdated
 
 # A task fails that misses a frame of a shot below its input.
 mkdir -p "$A/library/smoke"
-realmfs take begin "$A/library/smoke" sim --frames 1 --output 'cache/s.####.vdb'
+realmfs take begin "$A/library/smoke" sim --frames 1 --output 'cache/s####.vdb'
 begin t2 --input "$A/library"
-exits 125 'which take "sim" had not delivered' task t2 1-1 '[[ -e $B/library/smoke/cache/s.$f.vdb ]]; '"$render"
+exits 125 'which take "sim" had not delivered' task t2 1-1 '[[ -e $B/library/smoke/cache/s$f.vdb ]]; '"$render"
 
 # What an older take has outside a shortened range is not mixed with the new one.
 for name in t2 comp fg bg; do realmfs take cancel "$shot" $name; done
