@@ -207,7 +207,7 @@ func (q *inquiry) whyOutdated(w writer, r *reads, now map[string]file) string {
 		declarers := q.knownDeclarersOf(f.path)
 		switch maker := declarers.makerOf(f); {
 		case f.version() != read.Version:
-			if read.Accepted || slices.ContainsFunc(declarers, func(t *Take) bool { return !t.Cancelled }) {
+			if read.Accepted || slices.ContainsFunc(declarers, func(t *Take) bool { return read.Version != 0 && !t.Cancelled || w.take.couldAwait(t) }) {
 				return fmt.Sprintf("it has read %s, which has been replaced or removed since%s", read.Path, w.take.circleWith(declarers))
 			}
 		case maker != nil && maker.Cancelled:

@@ -112,19 +112,20 @@ func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered e
 	for _, f := range opened {
 		absolute := snapshotStep.ReplaceAllString(f.Path, "$1")
 		way, err := filepath.Rel(s.path, absolute)
+		isOwn := slices.ContainsFunc(t.history(), func(own *Take) bool { return own.declares(way) })
 		switch {
 		case err != nil, strings.Contains(absolute, "/"+Declarations+"/"), f.IsWriteOnly && !t.declares(way): // That may be a log.
 			continue
-		case Takes(t.history()).withID(f.Take) != nil:
+		case f.Take == t.ID, isOwn && Takes(t.history()).withID(f.Take) != nil: // No scratch file ties a fix to what it replaces.
 			r.BuildsOn = append(r.BuildsOn, taskID{f.Take, f.Task})
 			continue
-		case slices.ContainsFunc(t.history(), func(own *Take) bool { return own.declares(way) }): // Or two fixes would outdate each other.
+		case isOwn: // Or two fixes would outdate each other.
 			continue
 		}
 		owner := t.awaitedFrom(way, f)
 		isMissingFrame := f.IsMissing && !library.MatchString(way)
 		if owner == "" && (f.Take != 0 && f.Receipt == 0 || isMissingFrame) {
-			owner = declarerOf(absolute, shots, isMissingFrame)
+			owner = declarerOf(absolute, shots, func(other *Take) bool { return !isMissingFrame || t.couldAwait(other) })
 		}
 		if owner != "" && undelivered == nil {
 			undelivered = fmt.Errorf("the command has read, missed or listed %q, which take %q had not delivered when this take got its inputs: "+
@@ -148,14 +149,17 @@ func nameAbove(shot, way string) string {
 	return strings.Trim(filepath.Base(shot), "./")
 }
 
+// couldAwait reports whether a task that misses another take's frame has missed anything. No input can have those of a later take.
+func (t *Take) couldAwait(other *Take) bool { return !other.Cancelled && other.Begun.Before(t.Begun) }
+
 // declarerOf returns the name of the newest take that declares an absolute path, or "". It takes the shots that it has looked at.
-func declarerOf(file string, shots map[string]Takes, isMissing bool) string {
+func declarerOf(file string, shots map[string]Takes, counts func(*Take) bool) string {
 	for dir := filepath.Dir(file); dir != "/"; dir = filepath.Dir(dir) {
 		if _, known := shots[dir]; !known {
 			shots[dir] = takesAt(dir)
 		}
 		for _, t := range slices.Backward(shots[dir]) {
-			if t.declares(file[len(dir)+1:]) && (!isMissing || !t.Cancelled) {
+			if t.declares(file[len(dir)+1:]) && counts(t) {
 				return t.Name
 			}
 		}
