@@ -66,6 +66,12 @@ func TestAFrameOfTwoRunsIsMixedUnlessOneHasWrittenAllOfIt(t *testing.T) {
 			own.save(0, -1, "a longer tail")
 			own.save(0, -1, "end")
 		}, true},
+		"written in turns, each part by an open of its own": {func(own, other, _ taskRun) {
+			own.save(os.O_TRUNC, 0, "header")
+			other.save(os.O_TRUNC, 0, "header")
+			other.save(0, -1, "body")
+			own.save(0, -1, "body")
+		}, true},
 		"overtaken, and then begun": {func(own, other, _ taskRun) {
 			f := own.open(0)
 			other.save(os.O_TRUNC, 0, "quick frame")
