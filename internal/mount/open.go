@@ -53,6 +53,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 
 func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	if in.Flags&syscall.O_TRUNC != 0 {
+		r.node.runs.endBy(in.Pid) // The truncation need not wait for a marker to show that its own thread is in no write().
 		if err := r.awaitMappedWrites(); err != nil {
 			return err
 		}
