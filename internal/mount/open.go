@@ -71,6 +71,9 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	if err != nil {
 		return err
 	}
+	if in.Flags&syscall.O_TRUNC != 0 {
+		r.noteEmptied()
+	}
 	if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
 		_ = file.AwaitOtherWriter(r.ctx) // The first write meets the same error.
 	}

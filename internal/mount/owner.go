@@ -53,6 +53,22 @@ func (r *request) setAttrIfAllowed(needed uint64, change client.AttrChange) (cli
 	return r.client.SetAttr(r.ctx, r.node.ID, change)
 }
 
+// touchIfAllowed sets both times to the present. The kernel checks the access of anybody but the owner that it holds.
+func (r *request) touchIfAllowed(change client.AttrChange) (client.Attr, error) {
+	attr, err := r.setAttrIfAllowed(1<<unix.CAP_FOWNER, change)
+	if client.Errno(err) != syscall.EPERM {
+		return attr, err
+	}
+	who := r.caller
+	who.groups, who.seen = caller.Groups(who.Pid)
+	if attr, err = r.client.Stat(r.ctx, r.node.ID, client.Latest); err != nil {
+		return attr, err
+	} else if !mayAccess(who, attr, fuse.W_OK) && !r.isCapable(1<<unix.CAP_DAC_OVERRIDE, attr.UID, attr.GID) {
+		return attr, syscall.EACCES
+	}
+	return r.client.SetAttr(r.ctx, r.node.ID, change)
+}
+
 // isCapable reports whether the caller has some capabilities, given as bits, over a file of this owner and group.
 func (r *request) isCapable(needed uint64, uid, gid uint32) bool {
 	r.kernel.Relieve()

@@ -8,7 +8,7 @@
 
 **Cause** The child closes its copy of the descriptor at its `exec`. The client took any close for the end of the contents, so the second handle seemed to patch a finished frame.
 
-**Fix** Only a close by the process that has opened the handle counts, and the handle's end.
+**Fix** Only a close by the process that has opened the handle counts, and the handle's end. That must be [the handle that is writing the contents](bug-mount3-truncate-by-path-makes-an-open-frame-written-again.md).
 
 Going by that end alone would also spare a writer that closes a duplicate of its own, as a shell does for `>&3`. But the kernel sends it in the background. In a crowd, a true second write could
 come first, and would be missed. So such a writer is still refused, which is the safe side.

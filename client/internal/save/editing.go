@@ -66,7 +66,7 @@ type edit struct {
 func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	c, e, n, first := f.committer, &f.editing, f.inode, f.writes == 0 && !f.created
 	if first && was > 0 {
-		e.left, e.mayRewrite = []span{{0, was}}, !n.unclosed
+		e.left, e.mayRewrite = []span{{0, was}}, n.unclosedBy == nil
 	}
 	counted := e.patches()
 	empties := what.truncates && what.from == 0
@@ -78,10 +78,27 @@ func (f *File) describeLocked(ch *writelog.Change, was uint64, what edit) {
 	rewrites := e.mayRewrite && replaced
 	renews := replaced || first && (was == 0 || c.isFrame == nil || !c.isFrame(string(n.Record().Name)))
 	renews = empties || renews && !e.refused
-	e.mayRewrite, e.refused, n.unclosed = e.mayRewrite && !rewrites, e.refused && !renews, true
+	e.mayRewrite, e.refused = e.mayRewrite && !rewrites, e.refused && !renews
+	if n.unclosedBy == nil || empties {
+		n.unclosedBy = f
+	}
 	ch.Rewrites, ch.Renews = ch.Rewrites || rewrites, ch.Renews || renews
 	ch.Restarts = ch.Restarts || empties && !first && f.restarts == n.restarts
 	ch.MorePatches += e.patches() - counted
+}
+
+// noteCloseLocked lets the contents count as finished, unless it is another handle that is still writing them.
+func (f *File) noteCloseLocked() {
+	if f.inode.unclosedBy == f {
+		f.inode.unclosedBy = nil
+	}
+}
+
+// AdoptRestart says that the handle's own program has just emptied the file by other means. So its death still leaves that unfinished.
+func (f *File) AdoptRestart() {
+	f.committer.mu.Lock()
+	defer f.committer.mu.Unlock()
+	f.restarts = f.inode.restarts
 }
 
 // noteRefusalLocked leaves a file unfinished if an error is the refusal of a change, since its writer may close it all the same.

@@ -139,7 +139,9 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 func (f *File) Flush(ctx context.Context, isOfCopy bool) error {
 	f.committer.mu.Lock()
 	defer f.committer.mu.Unlock()
-	f.inode.unclosed = f.inode.unclosed && (isOfCopy || !f.writable)
+	if !isOfCopy {
+		f.noteCloseLocked()
+	}
 	defer f.committer.lostLocks.noteFlush(f)
 	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostMappedWritesLocked(false)))
 }
@@ -197,7 +199,7 @@ func (f *File) closeLocked(ctx context.Context) error {
 		f.inode.unfinished = false // This close is known to be the last, so it needs no mark.
 	}
 	c.session.log.EndSplitWrite(f)
-	f.inode.unclosed = f.inode.unclosed && !f.writable
+	f.noteCloseLocked()
 	err := f.flushLocked(ctx)
 	if unlocking := f.dropLocksLocked(ctx); err == nil {
 		err = unlocking
@@ -212,6 +214,7 @@ func (f *File) dropLocked() {
 	}
 	c, n := f.committer, f.inode
 	f.closed = true
+	f.noteCloseLocked()
 	f.endSaveLocked()
 	n.handles--
 	f.countReceiver(-1)

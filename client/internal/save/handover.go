@@ -47,7 +47,6 @@ type InodeState struct {
 	Overtaken, Mark       uint64
 	Unfinished, Contended bool
 	Restarts              uint64
-	Unclosed              bool
 	Lent                  bool // The kernel may have pages of it, and the session its lease.
 }
 
@@ -68,6 +67,7 @@ type FileState struct {
 type EditingState struct {
 	Left                                  [][2]uint64
 	Created, Changed, MayRewrite, Refused bool
+	Unclosed                              bool
 	Restarts                              uint64
 	Writer                                []uint32 // It has at most one, since a gob cannot tell a pointer to 0 from nil.
 }
@@ -162,12 +162,13 @@ func (c *Committer) SaveFileLocked(f *File) (FileState, InodeState) {
 			saved.Locks = append(saved.Locks, Lock{Start: r.start, End: r.end, Flock: r.owner.flock, Owner: r.owner.number})
 		}
 	}
-	return saved, InodeState{n.Save(), n.overtaken, n.mark, n.unfinished, n.contended, n.restarts, n.unclosed, n.lent.any}
+	return saved, InodeState{n.Save(), n.overtaken, n.mark, n.unfinished, n.contended, n.restarts, n.lent.any}
 }
 
 func (f *File) saveEditing() EditingState {
 	e := &f.editing
 	saved := EditingState{Created: f.created, Changed: e.changed, MayRewrite: e.mayRewrite, Refused: e.refused, Restarts: f.restarts}
+	saved.Unclosed = f.inode.unclosedBy == f
 	for _, s := range e.left {
 		saved.Left = append(saved.Left, [2]uint64{s.from, s.to})
 	}
@@ -182,6 +183,9 @@ func (f *File) restoreEditing(saved EditingState) {
 	f.editing = editing{changed: saved.Changed, mayRewrite: saved.MayRewrite, refused: saved.Refused}
 	for _, s := range saved.Left {
 		f.editing.left = append(f.editing.left, span{s[0], s[1]})
+	}
+	if saved.Unclosed {
+		f.inode.unclosedBy = f
 	}
 	if len(saved.Writer) > 0 {
 		f.writer = &saved.Writer[0]
@@ -219,7 +223,7 @@ func (c *Committer) RestoreFileLocked(id tree.ID, saved FileState) *File {
 func (c *Committer) RestoreInodeLocked(id tree.ID, saved InodeState) error {
 	n := c.tree.Inode(id)
 	n.overtaken, n.mark, n.unfinished, n.contended = saved.Overtaken, saved.Mark, saved.Unfinished, saved.Contended
-	n.restarts, n.unclosed, n.lent.any = saved.Restarts, saved.Unclosed, saved.Lent
+	n.restarts, n.lent.any = saved.Restarts, saved.Lent
 	return n.Restore(saved.Committed)
 }
 

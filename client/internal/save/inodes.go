@@ -27,7 +27,7 @@ type Inode struct {
 	onlyRead   bool   // Since it was last finished, it has had only fills under Caller.MayOnlyRead.
 	unfinished bool   // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
 	abandoning int    // The calls of File.Abandon that are under way, and one more after leaveUnfinishedLocked.
-	unclosed   bool   // No writer has closed it since this client's last change.
+	unclosedBy *File  // A handle that has changed the present contents, and has not been closed since. It may be nil.
 	restarts   uint64 // How often this client has emptied it.
 
 	awaitingGap int // The truncations and punches that have met a write() under way, and are not yet logged.

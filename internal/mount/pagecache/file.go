@@ -212,11 +212,20 @@ func (f *File) MappableHandle() (newest uint64, found bool) {
 }
 
 // MappableHandles returns all of them.
-func (f *File) MappableHandles() (all []uint64) {
+func (f *File) MappableHandles() []uint64 {
+	return f.handlesWith(func(how Access) bool { return how.Mappable })
+}
+
+// WritingHandles returns all that can write.
+func (f *File) WritingHandles() []uint64 {
+	return f.handlesWith(func(how Access) bool { return how.Writes })
+}
+
+func (f *File) handlesWith(matches func(Access) bool) (all []uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for handle, how := range f.handles {
-		if how.Mappable {
+		if matches(how) {
 			all = append(all, handle)
 		}
 	}

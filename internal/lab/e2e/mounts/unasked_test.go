@@ -24,7 +24,20 @@ func TestWhatTheKernelTestsBeforeItAsks(t *testing.T) {
 		scenario{"a link", func(t *testing.T, d dirs) { testGuardingBit(t, d, 0o666, 0o4666) }},
 		scenario{"a link to what runs as its group", func(t *testing.T, d dirs) { testGuardingBit(t, d, 0o2666, 0o2676) }},
 		scenario{"an attribute of a sticky directory", func(t *testing.T, d dirs) { testGuardingBit(t, d, 0o777, 0o1777) }},
+		scenario{"a former owner's touch", testFormerOwnersTouch},
 	)
+}
+
+func testFormerOwnersTouch(t *testing.T, d dirs) {
+	for mode, want := range map[uint32]error{0o644: syscall.EACCES, 0o666: nil} {
+		name := fmt.Sprint("/", mode)
+		write(t, d.a+name, "")
+		check(t, unix.Chmod(d.a+name, mode))
+		path := fmt.Sprint("/proc/self/fd/", giveAway(t, d, name))
+		if err := asFormerOwner(0, func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, path, nil, 0) }); !errors.Is(err, want) {
+			t.Errorf("with the mode %o it gives %v, want %v", mode, err, want)
+		}
+	}
 }
 
 func asNewOwner(call func() error) (err error) {

@@ -83,6 +83,11 @@ func TestAWritersStateOutlastsWhatDoesNotConcernIt(t *testing.T) {
 		"a child process": func(t *testing.T, frame string) {
 			testTwoDescriptors(t, frame, func() { check(t, exec.Command("true").Run()) })
 		},
+		"a truncation by path between two descriptors": func(t *testing.T, frame string) {
+			testTwoDescriptors(t, frame, func() { check(t, syscall.Truncate(frame, 4)) })
+		},
+		"its own emptying by path":          func(t *testing.T, frame string) { testDeathAfterEmptying(t, frame, "os.truncate(path, 0)") },
+		"its own emptying by an open":       func(t *testing.T, frame string) { testDeathAfterEmptying(t, frame, "open(path, 'w').close()") },
 		"a remount between two descriptors": func(t *testing.T, frame string) { testTwoDescriptors(t, frame, again) },
 		"a remount before the opener's death": func(t *testing.T, frame string) {
 			kill := hangAfter(t, frame, "env printf half >&3")
@@ -143,4 +148,11 @@ func testTwoDescriptors(t *testing.T, frame string, between func()) {
 	writeAt(t, second, 4, "tile")
 	check(t, errors.Join(second.Close(), first.Close()))
 	wantFaults(t, frame)
+}
+
+func testDeathAfterEmptying(t *testing.T, frame, emptying string) {
+	script := "import os, sys, time; path = sys.argv[1]; kept = open(path, 'w'); " + emptying +
+		"; header = open(path, 'a'); header.write('head'); header.close(); print(flush=True); time.sleep(600)"
+	startHanging(t, exec.CommandContext(t.Context(), "python3", "-c", script, frame))()
+	wantFaults(t, frame, "open", "abandoned")
 }
