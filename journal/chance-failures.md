@@ -25,3 +25,7 @@ Tests that use real files, as those of site caches do, have not been shown to re
 `p1-snapshot-does-not-wait` had been missed by both checks under faults. It cannot misplace a write: a shard that is on alert asks the timeline before each commit, so the wait that it removes is not what keeps the first promise.
 What it breaks is that a snapshot which has returned is there for everybody. That needs a shard and a client that have both heard nothing, which random faults seldom give.
 `TestASnapshotThatHasReturnedIsThereForEverybody` arranges it, and failed in both runs with the planted bug. The patch has moved to the simulation's.
+
+## A mistake in that loop
+
+It first made a raw system call, which keeps Go's only processor. A test that serves its own FUSE mount and calls `flock` there then waited for itself, in the first whole run of CI.

@@ -35,7 +35,7 @@ var edits = []edit{
 	// Whoever waits for a file's lock gives up its turn, since the holder may need one.
 	{"syscall/syscall_linux.go", "func Syscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {", `@
 		for trap == SYS_FLOCK && a2&LOCK_NB == 0 {
-			if r1, r2, err = RawSyscall(trap, a1, a2|LOCK_NB, a3); err != EWOULDBLOCK {
+			if r1, r2, err = Syscall6(trap, a1, a2|LOCK_NB, a3, 0, 0, 0); err != EWOULDBLOCK {
 				return
 			}
 			runtime.Gosched()
