@@ -209,3 +209,25 @@ func TestALimitedCredentialGetsNoSizesOutsideItsSubtrees(t *testing.T) {
 		w.equal("the bytes that the shard tells", reply.Sizes[0].Bytes, 0)
 	})
 }
+
+func TestWhatAPinKeepsOfARemovedDirectoryIsShown(t *testing.T) {
+	run(t, func(w *world) {
+		fs := w.a.FS()
+		only := func(dir string, want int) {
+			t.Helper()
+			bytes, err := w.b.OnlyInSnapshots(w.ctx, w.ref(dir))
+			w.ok(err)
+			w.equal("only in snapshots, below "+dir, bytes, want)
+		}
+		w.ok(fs.MkdirAll(w.ctx, "show/shot/sim", 0o755))
+		w.mkdir(w.a, "other")
+		w.save(w.a, "show/shot/sim/cache", noise(1, 1000))
+		_, release, err := w.a.Pin(w.ctx, w.ref("show/shot/sim"))
+		w.ok(err)
+		defer release()
+		w.ok(fs.Unlink(w.ctx, "show/shot/sim/cache"))
+		w.ok(fs.Rmdir(w.ctx, "show/shot/sim"))
+		only("/", 1000)
+		only("other", 0)
+	})
+}

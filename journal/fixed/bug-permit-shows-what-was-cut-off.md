@@ -26,7 +26,7 @@ Earlier mounts would keep the short form under the version's name, and earlier c
 | Mark the object when it is truncated | What was cut before the upgrade has no mark. |
 | Write the last object anew | Shortening must work in a full cluster, and without the object's stores (S25, S42). |
 
-**Cost** Four bytes in such a permit. A limited mount reads an object that was really cut from the stores and not from its site's cache, and `cache warm` passes over it.
+**Cost** Four bytes in such a permit. A limited mount reads an object that was really cut from the stores and not from its site's cache, and `cache warm` passed over it, [until that became an error](bug-connector-warm-passes-over-truncated-files.md).
 Its `--cache-dir` fetches objects under 1 MiB once more after the upgrade, and so does its memory for those that it has written itself. Nothing was timed.
 
 **Test** The three in `internal/lab/hostile/cut_off_test.go`.

@@ -136,11 +136,16 @@ func (s *Caches) Read(ctx context.Context, version *pb.Version, offset, length, 
 	return nil, false
 }
 
+var errShortened = errors.New("the file has been shortened, so no cache may give its end to a mount with subtrees: replace it with a copy")
+
 // Warm returns once an object is on the disk of the cache that readers ask first. There must be a cache.
-// It passes over an object that a cache cannot serve to this client, since the permit covers only part of the version.
+// It fails for an object that a cache cannot serve to this client, since the permit covers only part of the version.
 func (s *Caches) Warm(ctx context.Context, object *pb.Object) error {
 	c := s.ranked(nameOf(object.Version))[0]
-	if _, err := s.callForRange(ctx, c, &pb.ReadCachedRequest{Version: object.Version, Size: object.Length, Warm: true, Attested: s.key.Load() != nil}, 0); err != nil && !wire.IsCutOff(err) {
+	_, err := s.callForRange(ctx, c, &pb.ReadCachedRequest{Version: object.Version, Size: object.Length, Warm: true, Attested: s.key.Load() != nil}, 0)
+	if wire.IsCutOff(err) {
+		return errShortened
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", c.address, err)
 	}
 	return nil

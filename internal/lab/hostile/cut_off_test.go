@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"bytes"
+	"errors"
 	"encoding/binary"
 	"log/slog"
 	"os"
@@ -120,6 +121,14 @@ func TestALimitedClientReadsAShortenedFileAndThenItsSnapshot(t *testing.T) {
 					}
 				}
 				holds(frame, all[:length])
+				if len(config.SiteCaches) > 0 {
+					shortened, err := c.OpenNode(s.ctx, s.ref(frame), client.OpenOptions{})
+					s.ok(err)
+					if _, err := shortened.Warm(s.ctx, 0); !errors.Is(err, client.ErrSiteCache) {
+						t.Errorf("warming what no cache can serve gave %v", err)
+					}
+					s.ok(shortened.Close(s.ctx))
+				}
 				holds(shot+"/.snap/long/frame", all)
 
 				file, err := c.FS().Open(s.ctx, frame, os.O_WRONLY, 0)

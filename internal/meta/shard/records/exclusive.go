@@ -137,7 +137,7 @@ func (t *tally) wasBelow(ino realm.Ino, span realm.Span) (was bool) {
 			t.budget--
 			var below []realm.Span
 			t.table.Ancestors(t.Reader, realm.Ino(parent), part, func(dir realm.Ino, while realm.Span) {
-				if was = was || t.table.Own(dir, while) != 0 && t.Under(dir, t.below); dir == t.below {
+				if was = was || t.table.Own(dir, while) != 0 && t.isBelow(dir); dir == t.below {
 					below = append(below, while)
 				}
 			})
@@ -147,6 +147,11 @@ func (t *tally) wasBelow(ino realm.Ino, span realm.Span) (was bool) {
 		}
 	}
 	return false
+}
+
+// isBelow takes a directory that has a snapshot or a pin. A pin can outlast it, and nothing then records where it was. It still counts for the root.
+func (t *tally) isBelow(dir realm.Ino) bool {
+	return t.below == realm.Root && len(t.subtrees) == 0 || t.Under(dir, t.below)
 }
 
 // isShown reports whether a snapshot in a span shows the tally's directory to the caller. One from outside its subtrees does only if it was inside then.
