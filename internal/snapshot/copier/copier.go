@@ -66,6 +66,8 @@ type Options struct {
 	DestinationMarks Marks
 	// ReadRecords, if set, is called for each pair of directories before any of their files is read. The second may just have been made.
 	ReadRecords func(source, destination string, made bool) (Records, error)
+	// Rules are the extended attributes of a directory that say how all below it is to be judged.
+	Rules []string
 	// First, if set, is the name of the directories that say how their neighbours are to be judged. They are copied before those.
 	First string
 	// AwaitCloses keeps the copy from ending before the destination has noted that its files are closed.

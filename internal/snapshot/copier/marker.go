@@ -67,6 +67,29 @@ func (w *walk) prepareAbove(dir *directory) {
 // mayRetime reports whether this user can set a directory's time.
 func (n *node) mayRetime() bool { return int(n.stat.Uid) == os.Geteuid() || mayChown() }
 
+// keepRules gives a directory its Options.Rules before its names, and not with its other attributes. Its subdirectories lose their markers
+// before it does, and must not be judged by an older range then. What fails here fails again at the end, and is reported there.
+func (w *walk) keepRules(dir *directory) {
+	if len(w.Rules) == 0 || w.tell != nil {
+		return
+	}
+	wanted, err := dir.source.xattrs()
+	present, otherErr := dir.destination.xattrs()
+	for _, name := range w.Rules {
+		if err != nil || otherErr != nil || compareValues(dir.source, dir.destination, name, wanted[name], present[name]) == same {
+			continue
+		} else if w.allowDirChange(dir) != nil || w.prepare(dir) != nil {
+			return
+		}
+		_ = retry(func() error {
+			if wanted[name] == nil {
+				return unix.Removexattr(dir.destination.path(), name)
+			}
+			return unix.Setxattr(dir.destination.path(), name, wanted[name], 0)
+		})
+	}
+}
+
 // markWay is prepare for a directory that no walk is in. One must follow.
 func (r *rearrangement) markWay(p string) {
 	for ; r.DestinationMarks != nil && !isInTemporary(p); p = path.Dir(p) {

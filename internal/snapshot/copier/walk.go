@@ -253,6 +253,7 @@ func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 	if err := w.readRecords(dir); err != nil {
 		return err
 	}
+	w.keepRules(dir)
 	names := slices.Sorted(slices.Values(w.only[dir.path]))
 	present := names // Those that the destination may have.
 	if w.only == nil {

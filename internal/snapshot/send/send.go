@@ -105,7 +105,7 @@ func (s *Send) examine() (err error) {
 	if s.intoRealmfs, err = isMounted(s.destination); !s.intoRealmfs {
 		return err
 	}
-	s.DestinationMarks, s.First = mountMarks{}, frames.TakesDir
+	s.DestinationMarks, s.First, s.Rules = mountMarks{}, frames.TakesDir, []string{frames.RangeAttribute, frames.IgnoreAttribute}
 	s.Ordered, s.Checksummed = true, true // The first is P2.
 	if !s.fromRealmfs {
 		return nil

@@ -27,6 +27,7 @@ func TestACopyGetsItsOriginalsVerdict(t *testing.T) {
 		"at each step if a pass has a gap":           testEachStep(`rm a/sim.2.abc`, frames.Unfinished),
 		"at each step if a frame was written again":  testEachStep(`echo again >z/sim.2.abc`, frames.Mixed),
 		"after each interrupt if it is complete":     testEachStep(`true`, frames.Complete),
+		"if its range has grown":                     testGrownRange,
 		"if a name has failed":                       testFailedName,
 		"if the source is half a copy":               testCopyOfHalfACopy,
 		"if a file was half copied":                  testHalfCopiedFile,
@@ -134,6 +135,21 @@ func testEachStep(flaw string, want frames.Verdict) func(*testing.T, sites) {
 			}
 		}
 	}
+}
+
+// The pass is finished before its shot, which has the range.
+func testGrownRange(t *testing.T, s sites) {
+	shell(t, s.first, `mkdir pass; echo cache >pass/sim.1.abc; realmfs snapshot range . 1`)
+	awaitAllFinished(t, s.first+"/pass")
+	syncEqual(t, s.first, s.second)
+	shell(t, s.first, `echo cache >pass/sim.2.abc; realmfs snapshot range . 1-3`)
+	awaitAllFinished(t, s.first+"/pass")
+	check(t, syncInSteps(t.Context(), t, s.first, s.second, func() {
+		_, missing := os.Stat(s.second + "/pass/sim.2.abc")
+		if rule, err := control.FrameRule(s.second+"/pass", frames.RangeAttribute); missing == nil && rule != "1-3" {
+			t.Errorf("the new frame is judged by the range %q (%v)", rule, err)
+		}
+	}))
 }
 
 func testFailedName(t *testing.T, s sites) {
