@@ -364,5 +364,9 @@ func (u *update) restoreAttributes(job *pb.Restore, ino realm.Ino) {
 	dir.Mode, dir.Uid, dir.Gid, dir.Links, dir.Xattrs = was.Mode, was.Uid, was.Gid, was.Links, was.Xattrs
 	dir.AccessAcl, dir.DefaultAcl = was.AccessAcl, was.DefaultAcl
 	dir.Atime, dir.Mtime, dir.Ctime = was.Atime, was.Mtime, job.Time
+	if job.RestoresRecords && uint64(ino) != job.Target.Dir { // The target keeps its present name, and so that name's past.
+		foldCounts(dir)
+		dir.Displaced, dir.Reused = max(was.Displaced, wire.DisplacedByCounts(was)), was.Reused
+	}
 	u.Put(dir)
 }

@@ -120,6 +120,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.EAGAIN)
 	}
 	if undo := job.Undo; undo != nil {
+		job.RestoresRecords = u.level() >= level.Five
 		undo.Dir = u.dirOfUndo(job)
 		u.date(undo)
 		if u.delaysSnapshotOf(undo.Dir) || u.lacksAlert(u.neighboursOf(job)) {

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -17,21 +16,19 @@ import (
 //
 //   - What has moved is Renamed even if its path is the same, because its directory is another.
 //   - A directory or a linked file that another has replaced is Removed and Added.
-//   - Every directory whose inode was rewritten is Changed, and so is a file that was begun or finished.
+//   - Every directory whose inode was rewritten is Changed, and so is a file that was begun or finished, or has another history.
 
 // Detail comes with each change of an exact diff, except a removal.
 type Detail struct {
 	// Stale has the indexes of a Changed file's objects that differ, in order.
 	Stale []uint64
-	// Alike means that what is Changed has the same contents and attributes as before.
+	// Alike means that what is Changed has the same contents, attributes and records as before.
 	Alike bool
 	// OtherName is where the new tree has an Added file under a name that the old tree had too.
 	OtherName string
 	// Restored means that a rollback or a clone has made this regular file since, so an earlier snapshot may have its data.
 	Restored bool
 }
-
-func isUnfinished(file *pb.Inode) bool { return file != nil && wire.Unfinished(file) }
 
 // exactChange is a change with the edges that it is about. One of them may be unset.
 type exactChange struct {
@@ -125,7 +122,7 @@ func (d *differ) describe(ctx context.Context, change *exactChange) (err error) 
 		return nil
 	}
 	if was.GetIno() == now.Ino && was.Generation == now.Generation && was.Size == now.Size {
-		change.Detail.Alike = sameAttributes(was, now) && isUnfinished(was) == isUnfinished(now)
+		change.Detail.Alike = sameAttributes(was, now) && sameRecords(was, now)
 		return nil
 	}
 	change.Detail.Stale, err = d.staleObjects(ctx, was, now)

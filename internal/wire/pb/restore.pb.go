@@ -357,6 +357,8 @@ type Restore struct {
 	// While it switches: how many levels of directories it may put below the target's directory.
 	Levels           uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
 	ListsForerunners bool   `protobuf:"varint,762,opt,name=lists_forerunners,json=listsForerunners,proto3" json:"lists_forerunners,omitempty"` // From level 3 on: a removed directory that a rollback brings back is its copy's forerunner.
+	// From level 5 on: a rollback also brings back which files are unfinished, and the histories of what it would otherwise keep.
+	RestoresRecords bool `protobuf:"varint,1541,opt,name=restores_records,json=restoresRecords,proto3" json:"restores_records,omitempty"`
 	// An aborted restore has no source, target or ticket any more, and so holds up
 	// nothing. It stays until its copies have been discarded.
 	Aborted   bool    `protobuf:"varint,121,opt,name=aborted,proto3" json:"aborted,omitempty"`
@@ -536,6 +538,13 @@ func (x *Restore) GetLevels() uint32 {
 func (x *Restore) GetListsForerunners() bool {
 	if x != nil {
 		return x.ListsForerunners
+	}
+	return false
+}
+
+func (x *Restore) GetRestoresRecords() bool {
+	if x != nil {
+		return x.RestoresRecords
 	}
 	return false
 }
@@ -2118,7 +2127,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xc4\x06\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xf0\x06\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -2141,7 +2150,8 @@ const file_restore_proto_rawDesc = "" +
 	"\x05asker\x18\xde\x02 \x01(\x06R\x05asker\x12\x12\n" +
 	"\x04deed\x18\r \x01(\x04R\x04deed\x12\x16\n" +
 	"\x06levels\x18x \x01(\rR\x06levels\x12,\n" +
-	"\x11lists_forerunners\x18\xfa\x05 \x01(\bR\x10listsForerunners\x12\x18\n" +
+	"\x11lists_forerunners\x18\xfa\x05 \x01(\bR\x10listsForerunners\x12*\n" +
+	"\x10restores_records\x18\x85\f \x01(\bR\x0frestoresRecords\x12\x18\n" +
 	"\aaborted\x18y \x01(\bR\aaborted\x12\x1c\n" +
 	"\tdiscarded\x18z \x01(\x04R\tdiscarded\x12(\n" +
 	"\x06repeat\x18\xd6\x03 \x01(\v2\x0f.realmfs.RepeatR\x06repeat\x12\x18\n" +

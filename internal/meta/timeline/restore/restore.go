@@ -188,7 +188,7 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err := p.checkExpected(ctx, difference); err != nil {
 		return err
 	}
-	difference.CountWriters = true
+	difference.CountWriters, difference.CountRecords = true, p.job.RestoresRecords
 	if target := p.job.Target; len(target.Name) > 0 {
 		// A name that the snapshot lacks is removed, which undoes a rollback that brought it back.
 		if now, err := difference.New.Find(ctx, target.Dir, target.Name); err != nil {
