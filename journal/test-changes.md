@@ -1618,7 +1618,7 @@ Entries above cover these 47 only by their kind. A second reader (a model) compa
 | **Marked as known bugs then, so they demanded nothing, and with no successor** | |
 | `TestAClientWhoseClocksHaveStoppedReadsNothingOld` | It showed [a limit](limits/bug-hidden-hypervisor-gets-leases.md) of `--read-leases`. |
 | `TestAShardOfTheFirstReleasesCanTellARecoveryOfItsRollback` | It showed [a limit](bug-first-releases-torn-rollback-is-unnoticed.md). |
-| `TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages` | It showed [a limit](limits/bug-mount-read-into-mapping-lost.md). |
+| `TestAnUntracedReadIntoAMappingSurvivesTheDropOfItsPages` | It showed [a limit](bug-mount-read-into-mapping-lost.md). |
 | `TestAWriterThatDiesAfterItsUnmappingLeavesItsFileFinished` | It demanded [a guess](fixed/bug-crash-after-munmap-spoils-a-finished-frame.md). The report now says only that the writer died. |
 | `TestAMirrorOfTheLastReleaseWaitsForASnapshotThatIsBeingChecked` | That release was of level 2, which `TestEndsConnectIfTheirLevelsOverlap` shuts out. |
 | **Gone with their code** | |
@@ -1784,7 +1784,27 @@ That went with the code that made them up, since no such mount is admitted.
 | `TestBugsGoWhereTheirStatesSay` | It expects the README's new form, with limits and hangs. |
 | `TestMarksAndJournalNameTheSameBugs` | A limit that is a known issue needs a marked test too, or a line among the untested. |
 
+## Takes are judged by their files and their reads
+
+| Test, in `internal/lab/e2e/takes/testdata` | Now |
+|---|---|
+| `inputs.sh` | Its comp ends after its source has been replaced. It used to get its snapshot, and is now outdated in it too. So the test compares the same bytes in the live tree, and demands that there is no snapshot and that `take wait` says why. |
+| `retries.sh` | One frame has another size. All six are now to be requeued, since the majority may be wrong. The test still demands that frame 5 alone is named as the odd one. |
+| `bad-input.sh`, `refused-cancel.sh` | Their exact listings of `.takes` have the new directory `.reads`. |
+## A raced change of a directory may give ESTALE
+
+"Random calls that race" in `TestMounts` allowed no ESTALE. It failed once [a change had to find the directory that the kernel holds](expected-inodes.md): an exchange lost two races in one call.
+The old answer was success, at the price of a dead working directory or a wrong `..`, which the test did not look at. The kernel starts a call again only once, so one of the two has to give.
+The test is now **slightly looser**: it allows ESTALE from an `rmdir` or a move of a directory, if another call that changes a directory's name was under way at the same time. No limit, timing, workload or seed has changed.
+`TestRandomRacesOfNamesAndWrites` checks what the error protects, and two more tests refuse it for files, and for directories that are only made and removed.
+
+The unit tests of the mount's former guesses went with those. `TestAChangeGoesByWhatItsOwnThreadWasTold` replaces `TestOnlyWhatAThreadWasToldItselfCountsAsJudgedByTheKernel`.
+The two tests in `inodes/dead_test.go` keep their stories and demands, and now name the removed node. Only the check that a forgotten node leaves no list of former names has gone, with that list.
 ## Leftovers of a copy
 
 `TestOnlyLeftoversOfACopyAreRemovedUnasked` demanded that `.realmfs-sync-1` be removed unasked, which was [the bug](fixed/bug-sync-removes-names-like-its-own.md). It now plants a name that the copier
 itself makes, demands that this goes, and that three names like it stay. "Each kind of loss can be undone" no longer overlooks temporary names in the snapshot.
+
+## Planted bugs that follow level 5
+
+`library-close-does-not-wait`, `new-owner-is-not-shown` and `take-inputs-move-on` have new lines of context, and plant the same mistakes. They were not run.

@@ -17,7 +17,7 @@ const maxOtherNames = 16
 
 // Lookup answers one step of a path. The kernel may keep no name of the live tree, so it
 // asks for every step of every call, and each answer is true at some moment of that call.
-func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) (status fuse.Status) {
 	if in.Pid == 0 {
 		return f.lookupForOutsider(place{Dir: f.table.Node(in.NodeId), Name: name}, out)
 	}
@@ -28,7 +28,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	at := place{Dir: r.node, Name: name}
 	f.lookedUp.note(at.ByID(), f.hasLoggedAllWrites())
-	f.table.NoteAsked(at, in.Pid)
+	defer func() { f.noteTold(in.Pid, at, status, out) }()
 	r.beginStep()
 	if status, answered := r.lookupForTask(at, out); answered {
 		f.holdFound(out)
@@ -56,11 +56,11 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil {
 		err = r.found(at, attr, out)
-		r.noteTold(at, attr)
 	}
 	if err == nil {
 		r.noteFound(out)
 		r.passOrHold(attr, out)
+		r.noteIfKept(r.table.Node(out.NodeId), attr)
 	}
 	if !isGone(err) || r.lostPin(err) {
 		return r.status(err)
@@ -122,6 +122,11 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
+	// A write may also begin to wait just after this answer.
+	if r.client.HasOtherWriter(attr.Node) && r.systemCall().LocksFileAndDirectory() || r.wouldLockTwoOpenFiles(attr.Node) {
+		r.enterStandIn(at, attr, &standIn{}, out)
+		return nil
+	}
 	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
 	switch {
 	case waits && !isSecond && !r.keepsUsualNode(attr):
@@ -161,9 +166,14 @@ type lastLookups struct {
 	found, foundThen client.Node
 	// isComplete says that none of the present call is missing, as after a remount or among very many threads.
 	isComplete bool
+	// inARow counts the names since the thread's last check of permissions.
+	inARow int
 }
 
 func (l *lastLookups) note(at client.Place, found client.Node) {
+	if at != l.latest || l.inARow == 0 {
+		l.inARow++
+	}
 	if at != l.latest {
 		l.previous, l.foundThen = l.latest, l.found
 	}
@@ -175,6 +185,17 @@ func (l *lastLookups) note(at client.Place, found client.Node) {
 func (r *request) mayBeRenamesTarget(file client.Node) bool {
 	last := r.ownWalker().lookups
 	return (!last.isComplete || last.foundThen == file) && r.systemCall().MayRename()
+}
+
+// wouldLockTwoOpenFiles reports whether the lookup is of a rename's target, and the rename could deadlock on its usual node. It locks one file
+// and waits for the other, whose write may be waiting for a probe that needs the first lock (held_back.go). Nobody waits with a stand-in's.
+func (r *request) wouldLockTwoOpenFiles(target client.Node) bool {
+	if !r.kernel.CopiesWriteBacks() {
+		return false
+	}
+	last := r.ownWalker().lookups
+	isOpenFile := func(id client.Node) bool { return !id.IsDir() && len(r.table.OpenNodes(id)) > 0 }
+	return last.inARow == 2 && last.foundThen != target && isOpenFile(last.foundThen) && isOpenFile(target) && r.systemCall().MayRename()
 }
 
 // possibleSources returns the names under which the source of such a rename may have been found.
@@ -215,7 +236,7 @@ func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState
 // standIn marks a node that only one lookup gives. An open of it is sent back (usual_node.go).
 type standIn struct {
 	// If the file has moved, these are its usual node and that node's former names. Otherwise
-	// a write to the file is waiting for another client.
+	// a write to the file may be waiting, for which the caller must not wait.
 	usual       *node
 	formerNames []client.Place
 }

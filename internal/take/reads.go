@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -17,24 +19,35 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-// Each task leaves a record of what it has read, whether or not it succeeds. The stamps of its frames lead there:
+// Each task leaves a record of what it has read, whether or not its command succeeds. The stamps of its frames lead there:
 //
 //	SHOT/.takes/.reads/TAKE-TASK        JSON of type reads. The names are the two ids, in 16 hexadecimal digits each.
 //	SHOT/.takes/.reads/TAKE-TASK.none   Empty. The task has read nothing that can outdate it.
 //
-// A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount was replaced
-// meanwhile, or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
+// A task that may not write there puts its record into the directory of an output, as .reads-TAKE-TASK.
+// A record never changes. A task has none if it still runs, if its 'realmfs pin' was killed, if its mount has failed it,
+// or if it ran under an earlier release. It may then have read all that its inputs have (unrecorded.go).
 
 const (
 	readsDir = Declarations + "/.reads"
 	noReads  = ".none"
+	// readsPrefix begins the name of a record in an output's directory.
+	readsPrefix = ".reads-"
 )
+
+// frameName spares the search for shots above each of the many other names that a program misses.
+var frameName = regexp.MustCompile(`(^|[/._-])[0-9]+(\.[A-Za-z][A-Za-z0-9]*){0,2}$`)
 
 // reads is what one task has read.
 type reads struct {
 	Files []read `json:"files,omitempty"`
-	// BuildsOn has the other tasks of its take whose files it has read, as a denoiser does.
-	BuildsOn []uint64 `json:"builds_on,omitempty"`
+	// BuildsOn has the other tasks whose files it has read, as a denoiser does, of its take and of those that this fixes.
+	BuildsOn []taskID `json:"builds_on,omitempty"`
+}
+
+type taskID struct {
+	Take uint64 `json:"take,string"`
+	Task uint64 `json:"task,string"`
 }
 
 // read is a file that is, or may become, another take's.
@@ -44,6 +57,8 @@ type read struct {
 	Accepted bool   `json:"accepted,omitempty"`
 	// Undelivered says that a take had yet to deliver it. That has failed the task, whose frames a retry may skip.
 	Undelivered bool `json:"undelivered,omitempty"`
+	// Above is the name of the directory that a Path which leaves the shot turns down from. The shot may be moved out of that.
+	Above string `json:"above,omitempty"`
 }
 
 // writer is one task.
@@ -52,8 +67,18 @@ type writer struct {
 	task uint64
 }
 
-func (w writer) record() string {
-	return fmt.Sprintf("%s%s/%016x-%016x", w.take.home, readsDir, w.take.ID, w.task)
+// record returns the path of its record, if that is in a place of its take.
+func (w writer) record(place string) string {
+	return fmt.Sprintf("%s%016x-%016x", place, w.take.ID, w.task)
+}
+
+// places returns what the paths of its tasks' records may begin with, the usual one first.
+func (t *Take) places() []string {
+	places := []string{t.home + readsDir + "/"}
+	for _, dir := range t.outputDirs() {
+		places = append(places, t.home+prefixOf(dir)+readsPrefix)
+	}
+	return places
 }
 
 // newTaskID returns an even one for a process that serves many tasks, since that may deliver a frame twice.
@@ -83,42 +108,54 @@ func (f file) version() uint64 {
 
 // readsOf sorts out what a task has opened. The error says that it has read, or missed, a frame that another take had yet to deliver.
 func (s *Shot) readsOf(t *Take, opened []control.Opened) (r reads, undelivered error) {
-	shots := map[string]Takes{}
+	shots := map[string]Takes{s.path: s.found}
 	for _, f := range opened {
 		absolute := snapshotStep.ReplaceAllString(f.Path, "$1")
 		way, err := filepath.Rel(s.path, absolute)
 		switch {
-		case err != nil, strings.Contains(absolute, "/"+Declarations+"/"):
+		case err != nil, strings.Contains(absolute, "/"+Declarations+"/"), f.IsWriteOnly && !t.declares(way): // That may be a log.
 			continue
-		case f.Take == t.ID:
-			r.BuildsOn = append(r.BuildsOn, f.Task)
+		case Takes(t.history()).withID(f.Take) != nil:
+			r.BuildsOn = append(r.BuildsOn, taskID{f.Take, f.Task})
 			continue
 		case slices.ContainsFunc(t.history(), func(own *Take) bool { return own.declares(way) }): // Or two fixes would outdate each other.
 			continue
 		}
 		owner := t.awaitedFrom(way, f)
-		if owner == "" && f.Take != 0 && f.Receipt == 0 {
-			owner = declarerOf(absolute, shots)
+		isMissingFrame := f.IsMissing && frameName.MatchString(way)
+		if owner == "" && (f.Take != 0 && f.Receipt == 0 || isMissingFrame) {
+			owner = declarerOf(absolute, shots, isMissingFrame)
 		}
 		if owner != "" && undelivered == nil {
-			undelivered = fmt.Errorf("the command has read or missed %q, which take %q had not delivered when this take got its inputs: "+
+			undelivered = fmt.Errorf("the command has read, missed or listed %q, which take %q had not delivered when this take got its inputs: "+
 				"after 'realmfs take wait' for that one, begin a new take, or a fix with --input", way, owner)
 		}
-		if owner != "" || f.Take != 0 || f.Receipt != 0 || filepath.IsLocal(way) {
-			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0, owner != ""})
+		if owner != "" || f.Take != 0 || f.Receipt != 0 || isMissingFrame || filepath.IsLocal(way) && !f.IsListing {
+			r.Files = append(r.Files, read{way, version(f), f.Receipt != 0, owner != "", nameAbove(s.path, way)})
 		}
 	}
 	return r, undelivered
 }
 
+// nameAbove returns read.Above, given the shot's path. It is empty if that has too few names.
+func nameAbove(shot, way string) string {
+	if filepath.IsLocal(way) {
+		return ""
+	}
+	for ; strings.HasPrefix(way, "../"); way = way[len("../"):] {
+		shot = filepath.Join(shot, "..")
+	}
+	return strings.Trim(filepath.Base(shot), "./")
+}
+
 // declarerOf returns the name of the newest take that declares an absolute path, or "". It takes the shots that it has looked at.
-func declarerOf(file string, shots map[string]Takes) string {
+func declarerOf(file string, shots map[string]Takes, isMissing bool) string {
 	for dir := filepath.Dir(file); dir != "/"; dir = filepath.Dir(dir) {
 		if _, known := shots[dir]; !known {
 			shots[dir] = takesAt(dir)
 		}
 		for _, t := range slices.Backward(shots[dir]) {
-			if t.declares(file[len(dir)+1:]) {
+			if t.declares(file[len(dir)+1:]) && (!isMissing || !t.Cancelled) {
 				return t.Name
 			}
 		}
@@ -131,37 +168,48 @@ type recording struct {
 	sync.WaitGroup
 	writer
 
-	shot        *Shot
-	tell        func(format string, args ...any)
-	undelivered error // See readsOf.
+	shot    *Shot
+	tell    func(format string, args ...any)
+	opened  []control.Opened
+	isKnown bool
 }
 
-func (r *recording) begin(opened []control.Opened) {
-	var all reads
-	all, r.undelivered = r.shot.readsOf(r.take, opened)
+func (r *recording) note(opened []control.Opened) { r.opened, r.isKnown = opened, true }
+
+// begin returns the error of readsOf.
+func (r *recording) begin() error {
+	if !r.isKnown {
+		return nil
+	}
+	all, undelivered := r.shot.readsOf(r.take, r.opened)
 	r.Go(func() {
 		if err := r.shot.record(r.writer, all); err != nil {
 			r.tell("what the command has read cannot be recorded, so any change to a take in its inputs will outdate its frames: %v", err)
 		}
 	})
+	return undelivered
 }
 
 // record stores a task's reads. It makes no declarations' directory, since a rollback may have removed that.
 func (s *Shot) record(w writer, r reads) error {
-	err := s.writeRecord(w.record(), r)
+	places := w.take.places()
+	err := s.writeRecord(w.record(places[0]), r)
 	if errors.Is(err, syscall.ENOENT) {
 		if all, _ := s.Takes(); all.withID(w.take.ID) == nil {
 			return nil
 		} else if _, err = (&dirMaker{shot: s}).makeDir(readsDir); err == nil { // An earlier release has begun the take.
-			err = s.writeRecord(w.record(), r)
+			err = s.writeRecord(w.record(places[0]), r)
 		}
+	}
+	for places = places[1:]; errors.Is(err, fs.ErrPermission) && len(places) > 0; places = places[1:] {
+		err = s.writeRecord(w.record(places[0]), r)
 	}
 	return err
 }
 
 // writeRecord needs no temporary name, since a part of the text counts as no record.
 func (s *Shot) writeRecord(name string, r reads) error {
-	dir, err := s.open(readsDir, unix.O_DIRECTORY|unix.O_PATH)
+	dir, err := s.open(filepath.Dir(name), unix.O_DIRECTORY|unix.O_PATH)
 	if err != nil {
 		return err
 	}

@@ -64,12 +64,14 @@ requeue c3 1 outdated
 # A task without a record, as those of earlier releases, may have read all of its inputs.
 comp c4
 task c4 1-4 "$composite"
-rm "$shot"/.takes/.reads/*
-jq 'del(.records)' "$shot/.takes/c4" >"$T/c4" && cp "$T/c4" "$shot/.takes/c4"
-for name in fg1 bg2; do jq 'del(.records)' "$shot/.takes/$name" >"$T/edited" && cp "$T/edited" "$shot/.takes/$name"; done
+printf -v id %016x "$(jq -r .id "$shot/.takes/c4")"
+rm "$shot/.takes/.reads/$id"-*
+touch "$shot"/render/*
 verdict 0 'Safe to review'
 draw bg2 1-1 new
 requeue c4 1-4 'was not recorded'
+rmdir "$shot/.snap/c4"
+exits 1 'has no snapshot after' realmfs take wait "$shot" c4 --timeout 0s
 task c4 1-4 "$composite"
 verdict 0 'Safe to review'
 
@@ -80,3 +82,12 @@ task glow1 1-1 'cp $dir/.snap/evening/bg.$f.png $dir/glow.$f.png'
 safe glow1
 realmfs take cancel "$shot" bg2
 requeue glow1 1 'of take "bg2", which has been cancelled'
+
+# A layer that a task misses in a listing counts too, and so does one that the kernel has been told is absent.
+layer mist1
+layer rim1
+draw rim1 1-4
+comp c5 @rim1
+exits 125 'which take "mist1" had not delivered' task c5 1-1 'ls $dir >/dev/null; '"$composite"
+realmfs pin "$there/render@rim1" -- test ! -e "$there/render/mist.0001.png"
+exits 125 'which take "mist1" had not delivered' task c5 1-1 '[[ -e $dir/mist.$f.png ]]; '"$composite"
