@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -80,7 +82,12 @@ func (c *Client) expect(ctx context.Context, at Place, expected *Expected) (*pb.
 func (c *Client) checkOccupant(ctx context.Context, at Place, expected *pb.Expected) error {
 	met := false
 	err := c.lookup(ctx, at, intent{Use: func(n *inode) {
-		met = wire.IsExpectedInode(expected, n.Record().Ino) && wire.IsAsExpected(expected, n.Record()) &&
+		record := n.Record()
+		if c.committer.HasOnlyOldMarkLocked(n) {
+			record = proto.CloneOf(record)
+			record.OpenIn = nil
+		}
+		met = wire.IsExpectedInode(expected, record.Ino) && wire.IsAsExpected(expected, record) &&
 			(expected.Contents == nil || !n.HasChanges())
 	}})
 	switch {

@@ -18,8 +18,7 @@ func TestARollbackBringsBackWhetherAFileIsUnfinished(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.a, "shot")
 		w.save(w.a, "shot/whole", []byte("frame"))
-		w.save(w.a, "shot/untouched", []byte("frame"))
-		half, untouched := w.halfSaved(w.b, "shot/half"), w.ref("shot/untouched")
+		half, whole := w.halfSaved(w.b, "shot/half"), w.ref("shot/whole")
 		time.Sleep(time.Second)
 		w.mkdir(w.b, "shot/.snap/s")
 		w.ok(half.Close(w.ctx))
@@ -27,7 +26,7 @@ func TestARollbackBringsBackWhetherAFileIsUnfinished(t *testing.T) {
 		w.rollBackShot()
 		w.equal("the whole frame is unfinished", w.stat(w.b, "shot/whole").Writing, false)
 		w.equal("the half frame is unfinished", w.stat(w.b, "shot/half").Writing, true)
-		w.equal("the inode of the untouched frame", w.ref("shot/untouched").Ino, untouched.Ino)
+		w.equal("the inode of the whole frame", w.ref("shot/whole").Ino, whole.Ino)
 	})
 }
 

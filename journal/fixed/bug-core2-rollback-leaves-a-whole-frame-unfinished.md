@@ -8,8 +8,8 @@
 
 **Cause** A rollback kept any file with the same contents and attributes, and the mark is neither.
 
-**Fix** It also replaces a file that is unfinished in only one of the two states. The order of a rollback's edits is a format, so each job records whether it does that: all that begin at level 5 do.
+**Fix** A file that is kept gets its old mark, by one more edit. Our first fix replaced such a file with a copy. `TestRestores` showed that this parts it from its hard links outside the tree. The order of a rollback's edits is a format, so each job records whether it does that: all that begin at level 5 do.
 
-**Cost** Such a file gets a new inode. One that was open in the snapshot, and was only closed afterwards, comes back as unfinished, as the snapshot has it. The preview does not list these files.
+**Cost** A file that was open in the snapshot, and was only closed afterwards, comes back as unfinished, as the snapshot has it. The preview does not list these files.
 
 **Test** `TestARollbackBringsBackWhetherAFileIsUnfinished`.

@@ -39,10 +39,15 @@ func markUnfinished(step *pb.Changes, releases []writelog.Inode, commit uint64) 
 // IsUnfinishedLocked disregards a mark that this client has taken back. The shard removes that without a recall, so a cached record keeps it.
 func (c *Committer) IsUnfinishedLocked(n *Inode) bool {
 	r := n.Record()
-	if n.id.Snapshot == 0 && n.mark == 0 && wire.HasOnlyMarkOf(r, uint64(c.session.id)) {
+	if c.HasOnlyOldMarkLocked(n) {
 		return r.Abandoned
 	}
 	return wire.Unfinished(r)
+}
+
+// HasOnlyOldMarkLocked reports whether a file's record has no lease and no mark but one that this client has taken back.
+func (c *Committer) HasOnlyOldMarkLocked(n *Inode) bool {
+	return n.id.Snapshot == 0 && n.mark == 0 && wire.HasOnlyMarkOf(n.Record(), uint64(c.session.id))
 }
 
 // takeMarkBackLocked leaves a file that has a lease alone, since its release will say all.

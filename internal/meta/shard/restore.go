@@ -208,7 +208,11 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 		case *pb.Edit_Link_:
 			u.restoreLink(job, what.Link, relinked)
 		case *pb.Edit_Attributes:
-			u.restoreAttributes(job, realm.Ino(what.Attributes))
+			if ino := realm.Ino(what.Attributes); job.RestoresRecords && !ino.IsDir() {
+				u.restoreRecords(job, ino, relinked)
+			} else {
+				u.restoreAttributes(job, ino)
+			}
 		}
 		if job.NextObject == 0 {
 			job.Applied++
@@ -332,7 +336,7 @@ func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) bool {
 }
 
 // restoreLink leaves a file in `relinked`, to be stored once, at the end of the command. Its record
-// lists all its links, and thousands of them may change. No other kind of edit follows these for a file.
+// lists all its links, and thousands of them may change. Only restoreRecords follows these for a file.
 func (u *update) restoreLink(job *pb.Restore, edit *pb.Edit_Link, relinked map[uint64]*pb.Inode) {
 	inode := relinked[edit.Ino]
 	if inode == nil {
@@ -365,8 +369,36 @@ func (u *update) restoreAttributes(job *pb.Restore, ino realm.Ino) {
 	dir.AccessAcl, dir.DefaultAcl = was.AccessAcl, was.DefaultAcl
 	dir.Atime, dir.Mtime, dir.Ctime = was.Atime, was.Mtime, job.Time
 	if job.RestoresRecords && uint64(ino) != job.Target.Dir { // The target keeps its present name, and so that name's past.
-		foldCounts(dir)
-		dir.Displaced, dir.Reused = max(was.Displaced, wire.DisplacedByCounts(was)), was.Reused
+		restoreHistory(dir, was)
 	}
 	u.Put(dir)
+}
+
+// restoreRecords is for a file that has the contents that it had. It leaves that in `relinked`, as restoreLink does.
+func (u *update) restoreRecords(job *pb.Restore, ino realm.Ino, relinked map[uint64]*pb.Inode) {
+	was := u.Inode(ino, realm.Position(job.Snapshot.Sequence))
+	if was == nil || u.Inode(ino, realm.Live) == nil {
+		return
+	}
+	file := relinked[uint64(ino)]
+	if file == nil {
+		file = u.Edit(ino)
+	}
+	own := wire.HistoryOf(file).Displaced
+	restoreHistory(file, was)
+	if !u.hasNamesOnlyWithin(job, file) { // A name outside keeps its past.
+		file.Displaced = max(file.Displaced, own)
+	}
+	file.Abandoned, file.Ctime = wire.Unfinished(was), job.Time
+	relinked[uint64(ino)] = file
+}
+
+func restoreHistory(inode, was *pb.Inode) {
+	old := proto.CloneOf(was)
+	if history := wire.HistoryOf(old); history.Saves != 0 {
+		old.Displaced = history.WithoutSaves(old.Mtime, old.Ctime).Displaced
+	}
+	foldCounts(old)
+	foldCounts(inode)
+	inode.Displaced, inode.Reused, inode.Patches, inode.WrittenMtime = old.Displaced, old.Reused, old.Patches, old.WrittenMtime
 }

@@ -75,7 +75,7 @@ func (d *differ) stayedPut(was, now Edge) bool { return d.placeOf(was) == place{
 // another has replaced counts as changed, unless they are alike in all but number.
 func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, error) {
 	d := &differ{Comparison: c, Options: options, mentioned: map[string]bool{}}
-	c.CountRecords = options.Exact
+	c.countRecords = options.Exact
 	var gone, came, stayed []Edge
 	if err := c.Gone(ctx, d.collect(ctx, c.Old, &gone)); err != nil {
 		return nil, err

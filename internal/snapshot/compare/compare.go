@@ -35,8 +35,8 @@ type Comparison struct {
 	// CountWriters makes a file count as altered if it has a void lease or a mark in the new
 	// tree. A rollback must replace such a file, because it may still be written.
 	CountWriters bool
-	// CountRecords makes a file count as altered if it is unfinished in only one of the trees, or has another history.
-	CountRecords bool
+	// countRecords makes a file count as altered if it is unfinished in only one of the trees, or has another history.
+	countRecords bool
 
 	gone, came []Edge // In the directories that both have.
 	named      *Edge  // The one name that is compared, if it leads to the same file.
@@ -226,11 +226,11 @@ func (c *Comparison) Altered(ino uint64) bool {
 		return true
 	}
 	return pair != nil && (pair.Was.GetGeneration() != pair.Now.GetGeneration() || !sameAttributes(pair.Was, pair.Now) ||
-		c.CountRecords && !sameRecords(pair.Was, pair.Now))
+		c.countRecords && !SameRecords(pair.Was, pair.Now))
 }
 
-// sameRecords takes two inodes that are not nil.
-func sameRecords(a, b *pb.Inode) bool {
+// SameRecords reports whether two files have the same history, and are both finished or both not. Neither may be nil.
+func SameRecords(a, b *pb.Inode) bool {
 	return wire.Unfinished(a) == wire.Unfinished(b) && wire.HistoryOf(a) == wire.HistoryOf(b)
 }
 

@@ -122,7 +122,7 @@ func (d *differ) describe(ctx context.Context, change *exactChange) (err error) 
 		return nil
 	}
 	if was.GetIno() == now.Ino && was.Generation == now.Generation && was.Size == now.Size {
-		change.Detail.Alike = sameAttributes(was, now) && sameRecords(was, now)
+		change.Detail.Alike = sameAttributes(was, now) && SameRecords(was, now)
 		return nil
 	}
 	change.Detail.Stale, err = d.staleObjects(ctx, was, now)

@@ -93,7 +93,7 @@ func (o *Options) readsBack(size int64) bool {
 }
 
 func (o *Options) mayRemove(path string) bool {
-	return isTemporary(path) || o.MayRemove != nil && o.MayRemove(path)
+	return isTemporary(path) || o.isOldTemporary(path) || o.MayRemove != nil && o.MayRemove(path)
 }
 
 // Problem is something that could not be copied or kept.

@@ -112,7 +112,9 @@ func (w *walk) mendLinked(ctx context.Context, e *entry) error {
 		w.lose(e.path, "hard link", err)
 		return w.mendFile(ctx, e)
 	}
-	if w.UndoFor != nil && !first.written { // Its first name answers for its records, since the snapshot has that.
+	looksEqual := e.old != nil && e.old.stat.Size == e.Size && e.old.stat.Mtim.Nano() == e.Mtime
+	e.Relinked = e.Written && looksEqual && (w.Suspect == nil || !w.Suspect(e.path))
+	if w.UndoFor != nil && !first.written && !e.Relinked { // Its first name answers for its records, since the snapshot has that.
 		e.Copied = false
 	}
 	return err

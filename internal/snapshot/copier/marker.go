@@ -1,9 +1,13 @@
 package copier
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"path"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -12,7 +16,8 @@ import (
 
 // Half a tree can look whole: it may lack the pass that has a gap, or the record that tells two takes apart. So a directory
 // has a realm.CopyMarker from before the first change of a name in or below it, until all there has been copied with its records.
-// The marker stays after an interrupt, and where a name has failed. The next run takes it over.
+// The marker stays after an interrupt, and where a name has failed. The next run from the same source takes it over.
+// So does any run that makes the directory equal to its own source.
 
 // isMarker tells the marker from a user's file of that name, which has something to lose.
 func isMarker(name string, file *node) bool {
@@ -26,14 +31,55 @@ func hasMarker(dir *node) bool {
 }
 
 // placeMarker does nothing on a file system that gives no verdicts.
-func (c *Copier) placeMarker(dir *node) error {
+func (c *Copier) placeMarker(dir *node) (isNew bool, _ error) {
 	if c.DestinationMarks == nil {
-		return nil
+		return false, nil
 	}
-	if err := retry(func() error { return unix.Mknodat(dir.fd(), realm.CopyMarker, unix.S_IFREG|0o444, 0) }); !errors.Is(err, unix.EEXIST) {
-		return err
+	err := retry(func() error { return unix.Mknodat(dir.fd(), realm.CopyMarker, unix.S_IFREG|0o644, 0) })
+	if errors.Is(err, unix.EEXIST) {
+		return false, nil
 	}
-	return nil
+	return err == nil, err
+}
+
+// A marker has an extended attribute for each source whose copy has not ended. One that has none may be anybody's.
+const sourcePrefix = "user.realmfs.copy-of."
+
+func sourceAttribute(dir *directory) string {
+	source, _ := os.Readlink(dir.source.path()) // Without that, all sources are alike.
+	return fmt.Sprintf("%s%x", sourcePrefix, sha256.Sum256([]byte(source)))
+}
+
+// signMarker adds this run's source. If that fails, the marker may outlast the copy, which makes no verdict better.
+func (dir *directory) signMarker(isNew bool) {
+	marker, err := dir.destination.child(realm.CopyMarker)
+	if err != nil {
+		return
+	}
+	defer marker.close()
+	if !isNew {
+		if sources, _ := marker.xattrs(); len(sources) == 0 || !isMarker(realm.CopyMarker, marker) || hasMarker(dir.source) {
+			return
+		}
+	}
+	_ = retry(func() error { return unix.Setxattr(marker.path(), sourceAttribute(dir), nil, 0) })
+}
+
+// leaveMarkerToOthers takes this run's source off a marker, and reports whether another copy may still need that.
+func (dir *directory) leaveMarkerToOthers() (bool, error) {
+	marker, err := dir.destination.child(realm.CopyMarker)
+	if err != nil {
+		return true, err
+	}
+	defer marker.close()
+	sources, err := marker.xattrs()
+	maps.DeleteFunc(sources, func(name string, _ []byte) bool { return !strings.HasPrefix(name, sourcePrefix) })
+	if own := sourceAttribute(dir); sources[own] == nil {
+		return !dir.madeMarker, err
+	} else if len(sources) > 1 {
+		return true, retry(func() error { return unix.Removexattr(marker.path(), own) })
+	}
+	return false, nil
 }
 
 // prepare comes before a name of a directory is made, replaced or removed.
@@ -50,8 +96,10 @@ func (w *walk) prepare(dir *directory) error {
 	if err := w.unlockDir(dir); err != nil {
 		return err
 	}
-	err := w.placeMarker(dir.destination)
-	dir.prepared = err == nil
+	isNew, err := w.placeMarker(dir.destination)
+	if dir.prepared, dir.madeMarker = err == nil, isNew; dir.prepared && w.DestinationMarks != nil {
+		dir.signMarker(isNew)
+	}
 	return err
 }
 
@@ -99,7 +147,7 @@ func (r *rearrangement) markWay(p string) {
 			return
 		}
 		r.marked[dir.identity()] = true
-		_ = r.placeMarker(dir) // A removal may be what makes room for it.
+		_, _ = r.placeMarker(dir) // A removal may be what makes room for it.
 		dir.close()
 	}
 }
@@ -109,6 +157,11 @@ func (w *walk) removeMarker(dir *directory) error {
 	_, wasCopied := dir.outcomes[realm.CopyMarker]
 	if !dir.prepared && !dir.foundMarker || w.tell != nil || wasCopied || !hasMarker(dir.destination) || hasMarker(dir.source) {
 		return nil
+	}
+	if dir.hasExtra.Load() {
+		if left, err := dir.leaveMarkerToOthers(); left {
+			return err
+		}
 	}
 	if err := w.unlockDir(dir); err != nil {
 		return err

@@ -43,6 +43,8 @@ type Outcome struct {
 	Copied      bool
 	Size, Mtime int64
 	Written     bool // This run has given it those.
+	// Relinked says that it had them before, too, and has only become a link of another name. That rewrites nothing.
+	Relinked bool
 
 	kept bool // This run has given it other attributes, and a snapshot has the old ones.
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -29,3 +30,10 @@ func isTemporary(p string) bool {
 }
 
 func isInTemporary(p string) bool { return slices.ContainsFunc(strings.Split(p, "/"), isTemporary) }
+
+// oldTemporary matches those of releases up to format level 4. A person could choose one too, so it goes only where a snapshot keeps it.
+var oldTemporary = regexp.MustCompile(`^\.realmfs-sync-[A-Z2-7]{26}$`)
+
+func (o *Options) isOldTemporary(p string) bool {
+	return o.DestinationMarks != nil && oldTemporary.MatchString(path.Base(p))
+}

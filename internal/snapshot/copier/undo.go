@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -104,7 +106,7 @@ func isOwn(file *node, p string) bool { return isInTemporary(p) || isMarker(path
 
 // checkKept refuses a path that Options.Keeper lacks, or has in another state.
 func (c *Copier) checkKept(present *node, p string) error {
-	if c.Keeper == "" || isOwn(present, p) {
+	if c.Keeper == "" || isOwn(present, p) || slices.ContainsFunc(strings.Split(p, "/"), c.isOldTemporary) {
 		return nil
 	}
 	top, err := openTop(c.Keeper, unix.O_PATH)

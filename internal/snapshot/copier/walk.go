@@ -51,11 +51,13 @@ type directory struct {
 	foundMarker          bool
 	records              Records     // It may be nil.
 	failed               atomic.Bool // A name or a record in it was not copied.
+	hasExtra             atomic.Bool // It, or a directory below, keeps a name that the source lacks.
 
-	mu       sync.Mutex
-	prepared bool // Its names can be changed, and it has its marker.
-	kept     bool // A snapshot has its attributes and its records.
-	outcomes map[string]Outcome
+	mu         sync.Mutex
+	prepared   bool // Its names can be changed, and it has its marker.
+	madeMarker bool
+	kept       bool // A snapshot has its attributes and its records.
+	outcomes   map[string]Outcome
 
 	// While its Options.First is being copied, the other subdirectories are held back. The walk's mutex guards these.
 	holds bool
@@ -136,6 +138,9 @@ func (w *walk) leave(ctx context.Context, dir *directory) {
 		if dir.parent != nil {
 			if w.releaseHeld(dir.parent); dir.failed.Load() && !dir.prepared { // It has no marker to show that.
 				dir.parent.failed.Store(true)
+			}
+			if dir.hasExtra.Load() {
+				dir.parent.hasExtra.Store(true)
 			}
 		}
 		dir.source.close()
@@ -296,6 +301,7 @@ func (w *walk) removeExtra(ctx context.Context, dir *directory, wanted, present 
 		p := path.Join(dir.path, name)
 		if !w.mayRemove(p) {
 			w.extra.Add(1)
+			dir.hasExtra.Store(true)
 			return w.announce(Leave, p)
 		}
 		return w.removeName(ctx, dir, p, Remove)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // Sequence is the files whose paths differ only in their frame number, which they all pad alike.
@@ -51,7 +53,7 @@ const (
 )
 
 // IsHalfCopied is said of a directory that has a realm.CopyMarker.
-const IsHalfCopied = "a copy into it is under way, or has stopped and must be run again"
+const IsHalfCopied = "a copy into it is under way, or has stopped: run that again, or remove " + realm.CopyMarker
 
 // Mixture names the frames that have been written again, or is empty.
 func (s Sequence) Mixture() string {

@@ -60,6 +60,7 @@ type records struct {
 	exact bool
 
 	before           entries         // The source's, before any of its files was read.
+	present          entries         // The destination's at that time, unless the copy is exact.
 	unfinishedCopies map[string]bool // See IsUnfinishedCopy.
 }
 
@@ -82,7 +83,7 @@ func (s *Send) readRecords(source, destination string, made bool) (_ copier.Reco
 // a run has carried over. Any other stays while its file does, since a copy of half a frame looks finished if it was made by other means.
 func (r *records) findUnfinishedCopies() error {
 	present, err := listEntries(r.destination, r.intoRealmfs)
-	if !present.hasAny(func(entry frames.Entry) bool { return entry.Abandoned }) {
+	if r.present = present; !present.hasAny(func(entry frames.Entry) bool { return entry.Abandoned }) {
 		return err
 	}
 	dir, files, err := listFiles(r.destination)

@@ -24,8 +24,12 @@ func (k *keeping) keepHistories() {
 func (k *keeping) keepHistory(name string, original frames.Entry) {
 	wanted, own := original.History.WithoutSaves(original.Mtime, original.Ctime), k.copies[name].History
 	if own.Saves = 0; !k.exact {
+		displaced := own.Displaced
+		if k.Outcomes[name].Relinked {
+			displaced = k.present[name].History.Displaced
+		}
 		wanted = client.History{
-			Displaced: max(wanted.Displaced, own.Displaced), Patched: wanted.Patched || own.Patched, Written: cmp.Or(wanted.Written, own.Written),
+			Displaced: max(wanted.Displaced, displaced), Patched: wanted.Patched || own.Patched, Written: cmp.Or(wanted.Written, own.Written),
 		}
 	}
 	if wanted == own {

@@ -50,13 +50,30 @@ func (u *undo) Keep() (string, error) {
 			u.failed = u.draft.Keep()
 		}
 		if u.draft == nil || errors.Is(u.failed, syscall.ESTALE) { // Nothing has been lost yet, so the present state will do.
-			_, u.failed = control.CreateSnapshot(u.dir, u.name, client.RollbackFlush)
+			u.failed = u.takeSnapshot()
 		}
 		if u.endLocked(); u.failed == nil {
 			u.onKept()
 		}
 	}
 	return path.Join(realm.SnapDir, u.name), u.failed
+}
+
+// takeSnapshot also serves the owner of a read-only top, which she must not unlock before. She can ask for one as its receiver.
+func (u *undo) takeSnapshot() error {
+	_, err := control.CreateSnapshot(u.dir, u.name, client.RollbackFlush)
+	if !errors.Is(err, syscall.EACCES) {
+		return err
+	}
+	receiver, otherErr := control.OpenReceiver(u.dir)
+	if otherErr != nil {
+		return err
+	}
+	defer receiver.Close()
+	if _, otherErr := receiver.Snapshot(u.name, client.SnapshotOptions{}); otherErr != nil {
+		return err
+	}
+	return nil
 }
 
 // keepDraft does not fall back as Keep does. The walk may have left the directory, and closed the path to it.

@@ -78,7 +78,7 @@ func testSnapshotBeforeAnyChange(t *testing.T, s sites) {
 func testReadOnlyDirectories(t *testing.T, s sites) {
 	labtest.Shell(t, s.disk, `mkdir -p v1/inner v2; echo work in progress | tee v1/inner/model v2/model >/dev/null; chown -R 65534:65534 .`)
 	labtest.Shell(t, s.second, `mkdir -p v1/inner v2; echo published | tee v1/inner/model v2/model >/dev/null
-		chown -R 65534:65534 .; chmod -R a-w v?; mkdir .snap/before`)
+		chown -R 65534:65534 .; chmod -R a-w .; mkdir .snap/before`)
 	cmd := command(t, s.disk, s.second)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
 	if r := outcome(cmd); r.err != nil {

@@ -28,6 +28,9 @@ func TestACopyGetsItsOriginalsVerdict(t *testing.T) {
 		"at each step if a frame was written again":  testEachStep(`echo again >z/sim.2.abc`, frames.Mixed),
 		"after each interrupt if it is complete":     testEachStep(`true`, frames.Complete),
 		"if its range has grown":                     testGrownRange,
+		"if a copy from elsewhere has ended":         testAnotherSource,
+		"if a frame gets a new hard link":            testNewLink,
+		"if an earlier release left a file":          testEarlierReleasesLeftover,
 		"if a name has failed":                       testFailedName,
 		"if the source is half a copy":               testCopyOfHalfACopy,
 		"if a file was half copied":                  testHalfCopiedFile,
@@ -150,6 +153,44 @@ func testGrownRange(t *testing.T, s sites) {
 			t.Errorf("the new frame is judged by the range %q (%v)", rule, err)
 		}
 	}))
+}
+
+func testAnotherSource(t *testing.T, s sites) {
+	labtest.Shell(t, s.disk, `mkdir -p frames/pass notes/pass; echo cache | tee frames/pass/sim.{1,2}.abc notes/pass/notes.txt >/dev/null`)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_ = syncInSteps(ctx, t, s.disk+"/frames", s.second, func() {
+		if _, err := os.Stat(s.second + "/pass/sim.2.abc"); err == nil {
+			interrupt()
+		}
+	})
+	check(t, command(t, s.disk+"/notes", s.second).Run())
+	labtest.Shell(t, s.second, `[[ -e .realmfs-sync-unfinished && -e pass/.realmfs-sync-unfinished ]]`)
+	check(t, command(t, s.disk+"/frames", s.second).Run())
+	awaitVerdict(t, s.second, frames.Complete)
+}
+
+// The walk meets the new name first.
+func testNewLink(t *testing.T, s sites) {
+	labtest.Shell(t, s.first, `mkdir pass; echo cache | tee pass/sim.{1,2}.abc >/dev/null`)
+	awaitAllFinished(t, s.first+"/pass")
+	syncEqual(t, s.first, s.second)
+	labtest.Shell(t, s.first, `ln pass/sim.1.abc poster.txt`)
+	syncEqual(t, s.first, s.second, "--workers=1")
+	page, err := control.Entries(s.second + "/pass")
+	if check(t, err); page.Entries[0].History.Displaced != 0 {
+		t.Errorf("the frame counts as written again: %+v", page.Entries[0])
+	}
+}
+
+func testEarlierReleasesLeftover(t *testing.T, s sites) {
+	const leftover = ".realmfs-sync-ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	labtest.Shell(t, s.first, `echo cache >sim.1.abc`)
+	for i, source := range []string{s.snapshot(t, "monday"), s.snapshot(t, "tuesday"), s.first} {
+		syncEqual(t, source, s.second)
+		labtest.Shell(t, s.second, fmt.Sprintf(`shopt -s nullglob; kept=(.snap/before-sync-*/.realmfs-sync-A*); ((${#kept[@]} == %d)); echo half >%s`, i, leftover))
+		awaitAllFinished(t, s.second)
+	}
 }
 
 func testFailedName(t *testing.T, s sites) {

@@ -188,7 +188,7 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err := p.checkExpected(ctx, difference); err != nil {
 		return err
 	}
-	difference.CountWriters, difference.CountRecords = true, p.job.RestoresRecords
+	difference.CountWriters = true
 	if target := p.job.Target; len(target.Name) > 0 {
 		// A name that the snapshot lacks is removed, which undoes a rollback that brought it back.
 		if now, err := difference.New.Find(ctx, target.Dir, target.Name); err != nil {
@@ -232,6 +232,9 @@ func (r *rollback) run(ctx context.Context) error {
 			r.later(attributes, dir, &pb.Edit{What: &pb.Edit_Attributes{Attributes: dir}})
 		}
 	}
+	if err := r.restoreRecords(ctx); err != nil {
+		return err
+	}
 	for _, links := range r.links {
 		if links > realm.MaxLinks && r.job.Stage == pb.Restore_BUILDING {
 			return refused{syscall.EMLINK}
@@ -240,6 +243,27 @@ func (r *rollback) run(ctx context.Context) error {
 	// A name outside would show its file's new count of links early. So would the directory of a target that is one name.
 	r.mayBeGradual = len(r.linked) == 0 && len(r.job.Target.Name) == 0
 	return r.out.markLinked(ctx, slices.Sorted(maps.Keys(r.linked)))
+}
+
+// restoreRecords gives the files that are kept their old marks and histories. To replace them would part them from their links outside.
+func (r *rollback) restoreRecords(ctx context.Context) error {
+	for _, ino := range slices.Sorted(maps.Keys(r.Rewritten)) {
+		pair := r.Rewritten[ino]
+		if !r.job.RestoresRecords || realm.Ino(ino).IsDir() || r.Altered(ino) || compare.SameRecords(pair.Was, pair.Now) || r.spared(ino) {
+			continue
+		}
+		isKept := len(r.job.Target.Name) > 0 // Then only a name that has stayed is compared.
+		if !isKept {
+			var err error
+			if isKept, err = r.New.Holds(ctx, pair.Now); err != nil {
+				return err
+			}
+		}
+		if isKept {
+			r.later(attributes, ino, &pb.Edit{What: &pb.Edit_Attributes{Attributes: ino}})
+		}
+	}
+	return nil
 }
 
 // checkExpected refuses a rollback that would take back more, or less, than its user was shown.
