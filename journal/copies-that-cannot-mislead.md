@@ -24,6 +24,11 @@ The first version forgot the last two, which came with the directory's other att
 
 A marker stays where a name has failed. That can annoy: one unreadable file keeps its shot from being complete until somebody removes the marker. But the copy does lack something, and nobody else knows.
 
+A tester then had a sync of one note remove the marker of another source's interrupted copy. So a marker has an attribute for each source, and a run that leaves other names in place takes off only its own.
+
+Markers count against a quota of files, so a tree that fits to within a few names cannot be copied. We found no sound cure in time. An attribute in place of the file needs every reader of verdicts to change.
+Leaving the name out of the sums changes the stored format. Slack for a directory with a marker lets anybody pass a quota. Dropping the markers at the first refusal leaves a copy that really is too large without any.
+
 ## When to take the snapshot
 
 Markers made this worse, since a snapshot at the first loss would have had them, and the undo would have left every shot unfinished.

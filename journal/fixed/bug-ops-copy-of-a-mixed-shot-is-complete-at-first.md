@@ -10,6 +10,6 @@
 
 **Fix** A directory has a marker until all in and below it has been copied with its records, and no verdict passes that. `.takes` is copied before its neighbours. See [the decision](../copies-that-cannot-mislead.md).
 
-**Cost** Two more commits for each directory that changes, and a name against the quota meanwhile.
+**Cost** Three more commits for each directory that changes, and a name against the quota meanwhile.
 
 **Test** `TestACopyGetsItsOriginalsVerdict`, "at each step" and "if a name has failed", and `TestTheFirstDirectoryIsFinishedBeforeItsNeighboursAreBegun`.

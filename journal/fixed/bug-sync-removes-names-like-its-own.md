@@ -10,6 +10,6 @@
 
 **Fix** A temporary name ends in a checksum of its random part. Any other name is a user's. The exact form of the old names would not have done, since a person can type that too.
 
-**Cost** What a killed run of an earlier release has left now stays until `--delete`.
+**Cost** None. A name of exactly the earlier form still goes in realmfs, but only behind the snapshot. At first it stayed, and a tester found that a send which the last release had left interrupted could then not end.
 
 **Test** `TestOnlyLeftoversOfACopyAreRemovedUnasked`.

@@ -26,6 +26,9 @@ verdict() {
 }
 verdict touched mixed
 verdict whole complete
+mkdir notes # At level 4 the mount itself checks what a removal expects, also of the files that it has written.
+for text in one another; do echo $text >notes/text; realmfs sync notes copied-notes; done
+realmfs snapshot purge notes --yes
 until realmfs upgrade finish --dir "$0"; do ((++tries < 100)); sleep 0.3; done
 verdict whole complete
 verdict touched mixed
