@@ -114,7 +114,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil
 	}
-	if at.Dir.hasFailed() {
+	if at.Dir.hasFailed() || r.wouldLockTwoOpenFiles(attr.Node) {
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	}
@@ -122,10 +122,8 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
-	// A write may also begin to wait just after this answer.
-	if r.client.HasOtherWriter(attr.Node) && r.systemCall().LocksFileAndDirectory() || r.wouldLockTwoOpenFiles(attr.Node) {
-		r.enterStandIn(at, attr, &standIn{}, out)
-		return nil
+	if r.client.HasOtherWriter(attr.Node) && r.client.IsOpenForWriting(attr.Node) && r.systemCall().LocksFileAndDirectory() {
+		r.client.ProbeOtherWriter(attr.Node) // A write may begin to wait just after this answer.
 	}
 	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
 	switch {
@@ -194,8 +192,8 @@ func (r *request) wouldLockTwoOpenFiles(target client.Node) bool {
 		return false
 	}
 	last := r.ownWalker().lookups
-	isOpenFile := func(id client.Node) bool { return !id.IsDir() && len(r.table.OpenNodes(id)) > 0 }
-	return last.inARow == 2 && last.foundThen != target && isOpenFile(last.foundThen) && isOpenFile(target) && r.systemCall().MayRename()
+	return last.inARow == 2 && last.foundThen != target && r.client.IsOpenForWriting(last.foundThen) && r.client.IsOpenForWriting(target) &&
+		r.systemCall().MayRename()
 }
 
 // possibleSources returns the names under which the source of such a rename may have been found.
