@@ -24,6 +24,7 @@ type Expected struct {
 	// AnyFile stands in place of Node, and accepts all but a directory.
 	AnyFile bool
 	// Contents, if set, are still the file's, and nobody has begun to write it and has yet to close it.
+	// If the file loses its last name, handles that are open give ESTALE for a write, from level 5 on.
 	Contents *Contents
 	// Ctime, unless it is 0, is still the node's. A change to any of its attributes or links alters that.
 	Ctime int64

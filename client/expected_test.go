@@ -137,11 +137,37 @@ func TestAWriterWaitsForAnUndecidedRemovalThatCountsOnTheContents(t *testing.T) 
 		w.holdDecisions(true)
 		removing := background(func() error { return w.a.RemoveIf(w.ctx, at, false, expected) })
 		time.Sleep(100 * time.Millisecond) // Both shards have prepared.
-		w.write(f, 0, []byte("new"))
-		w.ok(f.Sync(w.ctx))
+		w.fails(second(f.WriteAt(w.ctx, []byte("new"), 0)), syscall.ESTALE)
 		w.fails(second(w.b.FS().Stat(w.ctx, x+"/f")), syscall.ENOENT) // The write came after the removal.
 		w.ok(removing())
+		_ = f.Close(w.ctx)
+	})
+}
+
+// The shard does not know of a handle that has yet to write.
+func TestAFileThatWasRemovedAsUnchangedTakesNoLaterWrite(t *testing.T) {
+	withFile(t, func(w *world, file, _ string) {
+		handles := []*client.File{w.open(w.a, file, os.O_RDWR), w.open(w.b, file, os.O_WRONLY)}
+		w.ok(w.a.RemoveIf(w.ctx, w.placeOf(file), false, w.asItIs(file)))
+		for _, f := range handles {
+			w.fails(second(f.WriteAt(w.ctx, []byte("new"), 0)), syscall.ESTALE)
+			_ = f.Close(w.ctx)
+		}
+	})
+}
+
+func TestBeforeLevelFiveAClientsOwnClosedFileIsAsExpected(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "/shot")
+		w.stat(w.a, "/shot")
+		time.Sleep(2 * time.Second) // For a read lease, under which the client keeps the record that its own commit has brought.
+		w.fails(second(w.a.FS().Stat(w.ctx, "/shot/f")), syscall.ENOENT)
+		f := w.halfSaved(w.a, "/shot/f")
+		w.ok(f.Flush(w.ctx))
+		w.fails(client.CheckExpected(w.a, w.ctx, w.placeOf("/shot/f"), w.asItIs("/shot/f")), client.ErrUnexpected)
 		w.ok(f.Close(w.ctx))
+		time.Sleep(100 * time.Millisecond)
+		w.ok(client.CheckExpected(w.a, w.ctx, w.placeOf("/shot/f"), w.asItIs("/shot/f")))
 	})
 }
 

@@ -12,4 +12,4 @@
 
 **Cost** None.
 
-**Test** `TestHalfATakeShowsAcrossAnUpgrade`.
+**Test** `TestBeforeLevelFiveAClientsOwnClosedFileIsAsExpected`. `TestHalfATakeShowsAcrossAnUpgrade` now runs both commands at level 4, but does not meet the cached record.

@@ -10,7 +10,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %w", syscall.ESTALE)
+var errVoided = fmt.Errorf("the file has been rolled back, purged or replaced by a copy since it was opened: %w", syscall.ESTALE)
 
 // Restored follows this client's request for a rollback or a clone, whatever its outcome.
 // A client sees its own changes at once, and cannot tell what this one has touched.

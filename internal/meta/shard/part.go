@@ -196,6 +196,10 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	inode := u.Edit(realm.Ino(edit.Ino))
 	u.noteNewLink(inode, edit, part)
 	u.changeLink(inode, edit, part.Time)
+	if inode.Links == 0 && edit.Expected.GetContents() != nil {
+		// Its remover took it for unused. Whoever has it open would otherwise write into nothing, and never know.
+		inode.Voided = uint64(realm.Forever)
+	}
 	u.enterName(inode, part)
 	if realm.Ino(edit.Ino).IsDir() && edit.To != 0 && u.level() >= level.Three {
 		u.noteMove(inode, edit)
