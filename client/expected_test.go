@@ -156,13 +156,12 @@ func TestAFileThatWasRemovedAsUnchangedTakesNoLaterWrite(t *testing.T) {
 	})
 }
 
+// A client that keeps its read leases keeps the record that its own commit has brought, with the mark.
 func TestBeforeLevelFiveAClientsOwnClosedFileIsAsExpected(t *testing.T) {
-	run(t, func(w *world) {
-		w.mkdir(w.a, "/shot")
-		w.stat(w.a, "/shot")
-		time.Sleep(2 * time.Second) // For a read lease, under which the client keeps the record that its own commit has brought.
-		w.fails(second(w.a.FS().Stat(w.ctx, "/shot/f")), syscall.ENOENT)
-		f := w.halfSaved(w.a, "/shot/f")
+	runKeeping(t, func(w *world) {
+		w.ownDir("/shot")
+		f := w.open(w.a, "/shot/f", create)
+		w.write(f, 0, []byte("frame"))
 		w.ok(f.Flush(w.ctx))
 		w.fails(client.CheckExpected(w.a, w.ctx, w.placeOf("/shot/f"), w.asItIs("/shot/f")), client.ErrUnexpected)
 		w.ok(f.Close(w.ctx))

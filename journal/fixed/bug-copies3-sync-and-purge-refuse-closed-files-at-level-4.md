@@ -12,4 +12,4 @@
 
 **Cost** None.
 
-**Test** `TestBeforeLevelFiveAClientsOwnClosedFileIsAsExpected`. `TestHalfATakeShowsAcrossAnUpgrade` now runs both commands at level 4, but does not meet the cached record.
+**Test** `TestBeforeLevelFiveAClientsOwnClosedFileIsAsExpected`. `TestHalfATakeShowsAcrossAnUpgrade` now runs both commands at level 4, but passes without the fix. So did three forms of the first test: only a client that keeps its leases through its own changes has that record.
