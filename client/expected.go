@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -22,6 +24,7 @@ type Expected struct {
 	// AnyFile stands in place of Node, and accepts all but a directory.
 	AnyFile bool
 	// Contents, if set, are still the file's, and nobody has begun to write it and has yet to close it.
+	// If the file loses its last name, handles that are open give ESTALE for a write, from level 5 on.
 	Contents *Contents
 	// Ctime, unless it is 0, is still the node's. A change to any of its attributes or links alters that.
 	Ctime int64
@@ -84,7 +87,12 @@ func (c *Client) checkExpected(ctx context.Context, at Place, expected *Expected
 func (c *Client) checkOccupant(ctx context.Context, at Place, expected *pb.Expected) error {
 	met := false
 	err := c.lookup(ctx, at, intent{Use: func(n *inode) {
-		met = wire.IsExpectedInode(expected, n.Record().Ino) && wire.IsAsExpected(expected, n.Record()) &&
+		record := n.Record()
+		if c.committer.HasOnlyOldMarkLocked(n) {
+			record = proto.CloneOf(record)
+			record.OpenIn = nil
+		}
+		met = wire.IsExpectedInode(expected, record.Ino) && wire.IsAsExpected(expected, record) &&
 			(expected.Contents == nil || !n.HasChanges())
 	}})
 	switch {
