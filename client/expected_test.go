@@ -137,11 +137,36 @@ func TestAWriterWaitsForAnUndecidedRemovalThatCountsOnTheContents(t *testing.T) 
 		w.holdDecisions(true)
 		removing := background(func() error { return w.a.RemoveIf(w.ctx, at, false, expected) })
 		time.Sleep(100 * time.Millisecond) // Both shards have prepared.
-		w.write(f, 0, []byte("new"))
-		w.ok(f.Sync(w.ctx))
+		w.fails(second(f.WriteAt(w.ctx, []byte("new"), 0)), syscall.ESTALE)
 		w.fails(second(w.b.FS().Stat(w.ctx, x+"/f")), syscall.ENOENT) // The write came after the removal.
 		w.ok(removing())
+		_ = f.Close(w.ctx)
+	})
+}
+
+// The shard does not know of a handle that has yet to write.
+func TestAFileThatWasRemovedAsUnchangedTakesNoLaterWrite(t *testing.T) {
+	withFile(t, func(w *world, file, _ string) {
+		handles := []*client.File{w.open(w.a, file, os.O_RDWR), w.open(w.b, file, os.O_WRONLY)}
+		w.ok(w.a.RemoveIf(w.ctx, w.placeOf(file), false, w.asItIs(file)))
+		for _, f := range handles {
+			w.fails(second(f.WriteAt(w.ctx, []byte("new"), 0)), syscall.ESTALE)
+			_ = f.Close(w.ctx)
+		}
+	})
+}
+
+// A client that keeps its read leases keeps the record that its own commit has brought, with the mark.
+func TestBeforeLevelFiveAClientsOwnClosedFileIsAsExpected(t *testing.T) {
+	runKeeping(t, func(w *world) {
+		w.ownDir("/shot")
+		f := w.open(w.a, "/shot/f", create)
+		w.write(f, 0, []byte("frame"))
+		w.ok(f.Flush(w.ctx))
+		w.fails(client.CheckExpected(w.a, w.ctx, w.placeOf("/shot/f"), w.asItIs("/shot/f")), client.ErrUnexpected)
 		w.ok(f.Close(w.ctx))
+		time.Sleep(100 * time.Millisecond)
+		w.ok(client.CheckExpected(w.a, w.ctx, w.placeOf("/shot/f"), w.asItIs("/shot/f")))
 	})
 }
 
