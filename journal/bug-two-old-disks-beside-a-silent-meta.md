@@ -20,3 +20,6 @@ A longer wait for the fifth would only help if that is merely slow. Comparing th
 To end it takes a fact from outside the four disks, such as an operator's word that none has been put back, and so a weaker O3. The run has three faulty members of five, where the promise is for two.
 
 **Test** `TestR15TwoOldDisksBesideASilentMemberLoseNothingAfterAPowerCut` in `internal/meta/replica`, marked as expected to fail.
+
+**Second reader** A model [disagrees](test-changes.md#two-old-disks-beside-a-silent-meta) that this is a proof. O3 does not demand that the four serve, so waiting for all five is a fix that costs availability, and a note on the stores is untried.
+It is left out for now because it needs a fault test to be replaced.

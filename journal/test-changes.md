@@ -1810,3 +1810,57 @@ itself makes, demands that this goes, and that three names like it stay. "Each k
 `library-close-does-not-wait`, `new-owner-is-not-shown` and `take-inputs-move-on` have new lines of context, and plant the same mistakes. They were not run.
 
 `TestAWriterWaitsForAnUndecidedRemovalThatCountsOnTheContents` demanded that the waiting write succeed, into the removed file. It must now [fail with ESTALE](fixed/bug-copies3-sync-and-purge-remove-a-file-that-is-open-for-writing.md), and still only after the removal.
+
+## A second reading of level 5's changes
+
+A second reader (a model), who wrote none of them, read every change to an existing test from ebf2288e to b9a62bcc, and ran no test.
+No limit of the judge, and no seed or duration of a fault test, has changed. One test function is gone, `TestOnlyWhatAThreadWasToldItselfCountsAsJudgedByTheKernel`.
+
+| Change | Verdict |
+|---|---|
+| "Random calls that race" allows ESTALE | **Looser,** and the old test was not wrong: the product has traded one fault for a lesser one. The test also allows more than the manual, which asks for two races and an empty directory. Here any one `rmdir` or move that overlaps will do, anywhere in the tree, and among six callers that is the usual case. |
+| `TestAWriterWaitsForAnUndecidedRemovalThatCountsOnTheContents` | It is newer than ebf2288e, and as strict about the order. But it now demands a breach of S17, by which a removed file stays usable. |
+| The test that is gone | Outdated. `TestAChangeGoesByWhatItsOwnThreadWasTold` is as strict, but has no case for a caller whose thread id is 0. |
+| `inodes/dead_test.go`, `names_test.go` | Outdated, and as strict. The check that went was of a list that is gone. |
+| `TestHalfATakeShowsAcrossAnUpgrade` | Outdated. It demands the same five verdicts. The counts went with their code. |
+| The race in frame-ranges.sh | A stricter race, with 14 minutes in place of three. No promise bounds that time. |
+| One untraced mount in two fault tests | The same judge, and a harder case. The mount replaces a traced one, so those runs have two traced mounts where they had three. |
+| `inputs.sh`, `bad-input.sh` | Outdated, and as strict or stricter. |
+| `retries.sh` | Outdated, and as exact. It now expects five good frames to be requeued too. |
+| Leftovers of a copy, and "each kind of loss can be undone" | The old tests were wrong. Both are stricter. |
+| `TestAJobLeavesNoProcessMountOrFile`, `TestBugsGoWhereTheirStatesSay` | Outdated, and as strict. |
+| `TestMarksAndJournalNameTheSameBugs` | Stricter, but its list of known issues without a test has grown from 6 to 34. None has lost a mark. But 24 are open bugs, and each should have one. |
+| Three planted bugs with new context | The same mistakes. Every planted bug still applies. |
+| `p1-snapshot-does-not-wait` (not recorded above) | It has moved from the fault rig, which missed it, to a directed simulation. That is fair, but nothing shows that the rig would see this mistake. |
+| `TestSamba` (not recorded above) | Its mount now has `--gateway`, as the manual demands, and it checks more. Samba on a mount without that option, as after an upgrade, is no longer tested. |
+| The reproducer of a lock that a rollback frees (not recorded above) | It renames the lock file where it removed it, and now shows the open bug. The fixed case, the removal, has lost this script. |
+| The rules for imports (not recorded above) | Slightly looser: the lab may import `mount/caller`, its test programs `client`, and the lab and the tools `lab/margin`. The judge still imports nothing. |
+| The lint of test scripts (not recorded above) | It skips those whose first line names Python, rightly. |
+| The seeded scheduler (not recorded above) | It seeds `crypto/rand` too, yields in `flock`, and runs more tests. No demand has changed. |
+| New signatures and names, and notes of margins | No demand has changed. |
+
+### The manual
+
+docs/promises.md is unchanged. These pages promise less than they did, and neither the changelog nor the README's known issues says so.
+
+| Page | What is weaker |
+|---|---|
+| importing.md, space.md | A program whose open file `sync` or `purge` removes gets ESTALE for its writes. S17 has no such exception. |
+| semantics.md | Removing or replacing a directory can give ESTALE after two races. |
+| semantics.md | For 1 s the kernel can also refuse a link or an attribute that a new mode allows. It used to be only a new owner's `fchmod`. |
+| takes.md | A comp is outdated only by the files that its tasks opened, where any read of an older take counted. Without a record, the first take of a layer that was rendered side by side counts as no source. `begin` admits an unsafe take in an input that has the new take's outputs, where that took the whole shot. |
+| mirror.md | A restic backup leaves unfinished frames out, and keeps them in a second one. A mirror can wait a minute for a `sync`. |
+| pin.md | "Never sees half a publish" now holds only for one that is made by a rename. The old words were untrue. |
+| space.md, sites.md | A pin of a removed directory counts in `du --snapshots` only for the root. `warm` fails for a shortened file on a mount with subtrees. |
+
+### Two old disks beside a silent meta
+
+[The argument](bug-two-old-disks-beside-a-silent-meta.md) proves that no rule which sees only the four disks can both wait in the bad run and serve in a harmless one. It does not prove that no fix is possible.
+
+- Its second run needs mending. D and E must be cut off, and run as long as in the first, while A and B stop at the moment of the copies. Otherwise the disks of D and E may differ.
+- That run is not the one of `TestR15FourOfFiveRecoverFromAPowerCut`, in which two of the four have the change. So "no rule can pass both" is shown for the two runs, not for the two tests.
+- O3 does not demand that the four serve: all five have failed, and a crew of five already waits if one is dead and two restart together. Only a sentence in metas.md does.
+- An outside fact need not be an operator's word, nor weaken O3. The stores could keep a note of a commit that only three have. That was not tried.
+- "The promise is for two" is O3's, about serving. B12 to B14 set no such number, and B13's limit is for old disks in all members.
+
+So there is a fix, waiting for all five, and it costs availability. To leave it out is a choice.
