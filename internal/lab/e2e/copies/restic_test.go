@@ -67,7 +67,7 @@ func startRestic(t *testing.T) (r runbook, prelude string) {
 	labtest.NeedTool(t, "restic")
 	r = newRunbook(t, startSite(t).MountPath(0), labtest.Dir(t))
 	prelude = r.paths.Replace(`export RESTIC_PASSWORD=secret RESTIC_CACHE_DIR=$PWD/cache RESTIC_REPOSITORY=$PWD/repository
-		backUp() { /usr/share/realmfs/restic-snapshot /farm/shows $1; }` + "\n")
+		backUp() { /usr/share/realmfs/restic-snapshot /farm/shows "$@"; }` + "\n")
 	shell(t, r.disk, prelude+"restic init")
 	return r, prelude
 }
@@ -128,4 +128,13 @@ func TestABackupReadsEverythingIfTheEarlierSnapshotGoesMeanwhile(t *testing.T) {
 			said=$(/usr/bin/realmfs "$@") && rmdir /farm/shows/.snap/monday && echo "$said"
 		}
 		backUp tuesday; restic restore latest --target restored; [[ ! -e /farm/shows/.snap/monday && $(cat restored/skin.tx) == new ]]`))
+}
+
+func TestADryRunBacksUpNoUnfinishedFrame(t *testing.T) {
+	t.Parallel()
+	r, prelude := startRestic(t)
+	shell(t, r.first, `mkdir shot; echo notes >shot/notes`)
+	beginFrame(t, r.first+"/shot/a.1.exr")
+	r.snapshot(t, "monday")
+	shell(t, r.disk, prelude+`backUp monday --dry-run --exclude '*.tmp'; [[ $(restic snapshots --json | jq length) == 0 ]]`)
 }
