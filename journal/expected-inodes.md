@@ -50,6 +50,14 @@ This replaced two guesses: the last thread to be told of each name, which served
 
 ## Costs
 
+On a busy machine, two alternating runs of 500 calls each gave these medians, which do not differ beyond the noise.
+
+| ms | ebf2288e | With the fix |
+|---|--:|--:|
+| `rename` | 2.97, 3.07 | 2.89, 3.32 |
+| `unlink` | 2.47, 2.43 | 2.30, 2.57 |
+| `stat` | 0.87, 0.95 | 0.88, 0.99 |
+
 No round trip is added. Each lookup writes one entry of a map, where it took the table's lock once or twice. A call that loses a race takes a second walk and a second commit.
 The removal or replacement of an empty directory gives ESTALE if it loses two races, and the second has moved that directory away. So does a task's move of a directory that loses two.
 
@@ -65,6 +73,8 @@ The removal or replacement of an empty directory gives ESTALE if it loses two ra
 | A truncation fell within a write | 4 |
 | An append was split | 3 |
 | A change waited for a paused mount | 3 |
+
+It also caught a new bug in another fix: a truncation that had waited for a write's end was logged after the lease had gone, which fenced the mount (`TestATruncationThatEndsARecalledWriteTakesTheLeaseAgain`).
 
 Its first form found no wrong `..`: later moves had a guide put the directory right, and a `chmod` in every round slowed all else until few calls met. So most rounds now have two moves, and a third of them the `chmod`.
 
