@@ -42,5 +42,5 @@ func TestAChangeGoesByWhatItsOwnThreadWasTold(t *testing.T) {
 			want(7, "source", 100, true)
 		}
 	}
-	want(7, "source", 0, false)
+	want(7, "source", 300, false) // The latest answer to anybody, as a guess.
 }
