@@ -1864,3 +1864,11 @@ docs/promises.md is unchanged. These pages promise less than they did, and neith
 - "The promise is for two" is O3's, about serving. B12 to B14 set no such number, and B13's limit is for old disks in all members.
 
 So there is a fix, waiting for all five, and it costs availability. To leave it out is a choice.
+
+## "Random calls that race" allows no raced ESTALE again
+
+After the second reading, its exception for removals and replacements is gone. The exchange that had failed it succeeds since a call's last try accepts more, and 120 runs of ebf2288e's test met no such ESTALE.
+
+One of those runs, on overloaded cores, failed in another way: a listing got ESTALE, in a run that had stalled for 3 s. Such stalls came in 18 of the 120 runs, and in 15 of 110 with ebf2288e's program.
+The manual says that a directory which was removed over 2 s before lists so, and [an earlier second reader](#the-judge-of-libraries-took-an-empty-listing-for-right) had foreseen that this test would refuse that right answer.
+It now allows ESTALE from `getdents` alone, and only in a call that has lasted 2 s. That the failed call had lasted so long is inferred. [The stalls](bug-racing-renames-stall-calls.md) are an open bug.

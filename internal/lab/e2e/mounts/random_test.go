@@ -9,9 +9,9 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -226,14 +226,18 @@ func testRandomCalls(t *testing.T, d dirs) {
 	check(t, seeds.Wait())
 }
 
+// outlastedItsDirectory recognises the documented ESTALE of a listing whose directory may have been removed 2 s before.
+func outlastedItsDirectory(err error, began time.Time) bool {
+	failure, _ := errors.AsType[*os.PathError](err)
+	return failure != nil && failure.Op == "readdirent" && errors.Is(err, syscall.ESTALE) && time.Since(began) >= 2*time.Second
+}
+
 // testRacingCalls makes the same calls all at once. None may show the kernel's
-// walking again, as ESTALE, or fail in any way that a local disk would not. The exception is the
-// removal or replacement of a directory, if another call has moved one meanwhile.
+// walking again, as ESTALE, or fail in any way that a local disk would not.
 func testRacingCalls(t *testing.T, d dirs) {
 	usual := []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ENOTDIR, syscall.EISDIR}
 	check(t, plant(d.a+"/top"))
 	var tasks []func() error
-	var begun, ended atomic.Int64 // The moves of directories, and the calls that are judged by those.
 	for seed, mount := range []string{d.a, d.a, d.a, d.b, d.b, d.b} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		view, err := openTree(mount + "/top")
@@ -241,17 +245,9 @@ func testRacingCalls(t *testing.T, d dirs) {
 		check(t, err)
 		tasks = append(tasks, repeat(hammerTime, func(step int) error {
 			call := randomCall(random, step)
-			verb, _, _ := strings.Cut(call.text, " ")
-			endedBefore := ended.Load()
-			if verb == "rmdir" || verb == "move" {
-				begun.Add(1)
-				defer ended.Add(1)
-			}
+			began := time.Now()
 			_, err := call.run(view)
-			errno, _ := errors.AsType[syscall.Errno](err)
-			if errno == syscall.ESTALE && (verb == "rmdir" || verb == "move" && strings.HasSuffix(call.text, " 0")) && begun.Load()-endedBefore > 1 {
-				return nil
-			} else if err != nil && !slices.Contains(usual, errno) {
+			if errno, _ := errors.AsType[syscall.Errno](err); err != nil && !slices.Contains(usual, errno) && !outlastedItsDirectory(err, began) {
 				return fmt.Errorf("%s: %w", call.text, err)
 			}
 			return nil
