@@ -1872,3 +1872,6 @@ After the second reading, its exception for removals and replacements is gone. T
 One of those runs, on overloaded cores, failed in another way: a listing got ESTALE, in a run that had stalled for 3 s. Such stalls came in 18 of the 120 runs, and in 15 of 110 with ebf2288e's program.
 The manual says that a directory which was removed over 2 s before lists so, and [an earlier second reader](#the-judge-of-libraries-took-an-empty-listing-for-right) had foreseen that this test would refuse that right answer.
 It now allows ESTALE from `getdents` alone, and only in a call that has lasted 2 s. That the failed call had lasted so long is inferred. [The stalls](bug-racing-renames-stall-calls.md) are an open bug.
+
+A second reader (a model) agrees, by reading, that the old test was wrong for that case, and that 2 s is the right bound. The successor has one gap: it does not check that the directory was removed, so a false ESTALE in a stalled listing would pass.
+`TestAChangeGoesByWhatItsOwnThreadWasTold` has also come to expect a guess for a forgotten thread, which that reader found fair.
