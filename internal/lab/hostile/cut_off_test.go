@@ -2,8 +2,8 @@ package hostile
 
 import (
 	"bytes"
-	"errors"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
