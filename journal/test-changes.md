@@ -1809,7 +1809,7 @@ itself makes, demands that this goes, and that three names like it stay. "Each k
 
 `library-close-does-not-wait`, `new-owner-is-not-shown` and `take-inputs-move-on` have new lines of context, and plant the same mistakes. They were not run.
 
-`TestAWriterWaitsForAnUndecidedRemovalThatCountsOnTheContents` demanded that the waiting write succeed, into the removed file. It must now [fail with ESTALE](fixed/bug-copies3-sync-and-purge-remove-a-file-that-is-open-for-writing.md), and still only after the removal.
+`TestAWriterWaitsForAnUndecidedRemovalThatCountsOnTheContents` demanded that the waiting write succeed, into the removed file. It must now [fail with ESTALE](bug-copies3-sync-and-purge-remove-a-file-that-is-open-for-writing.md), and still only after the removal.
 
 ## A second reading of level 5's changes
 
