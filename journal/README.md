@@ -104,6 +104,9 @@ Code that such a build had and the tree lacks, such as a trial, a probe or its s
 - [Appends go past the kernel's pages](appends-past-the-pages.md)
 - [One kernel inode for an open file](one-inode-for-an-open-file.md)
 - [The paths of kernels before 6.6](old-kernels-paths.md)
+- [A change says what it expects to find](expected-inodes.md)
+- [A truncation waits for a gap between writes](truncating-between-writes.md)
+- [Polling the nodes that have no handle](polling-kept-nodes.md)
 
 ### Fast saves
 
@@ -184,6 +187,7 @@ Code that such a build had and the tree lacks, such as a trial, a probe or its s
 - [Pacing by the disk](pacing-by-the-disk.md)
 - [What a user can do with a mount's control commands](control-commands.md)
 - [Which known weaknesses break a promise](weaknesses-and-promises.md)
+- [What a take may trust](trusting-a-declaration.md)
 
 ### Supervisors' tools
 
@@ -198,6 +202,11 @@ Code that such a build had and the tree lacks, such as a trial, a probe or its s
 - [Takes under Flamenco, OpenCue and Deadline](render-managers.md)
 - [A verdict without guesses](verdict-without-guesses.md)
 - [What a row of the console stands for](what-a-console-row-stands-for.md)
+- [Judging by files, in one function](judging-by-files.md)
+- [Recording what tasks read](recording-what-tasks-read.md)
+- [One rule for strict tasks](strict-tasks-by-one-rule.md)
+- [What a task may read of its outputs](planning-a-tasks-reads.md)
+- [Copies that cannot mislead, and an undo that is whole](copies-that-cannot-mislead.md)
 
 ### Operators' tools
 

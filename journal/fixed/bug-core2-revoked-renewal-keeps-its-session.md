@@ -13,3 +13,5 @@
 **Cost** A new field at level 5, and one command for each session and renewal. At level 4, or if the revocation comes before that heartbeat, the session still ends by its silence.
 
 **Test** `TestRevokingARenewalFencesItsSession` in `internal/lab/hostile`.
+
+An independent tester of the operator's tools (a model) found it too, as ops2-revoking-a-renewed-credential-fences-nobody.

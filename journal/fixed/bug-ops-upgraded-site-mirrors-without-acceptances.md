@@ -12,4 +12,4 @@
 
 **Cost** A mirror must be restarted with the new release before `upgrade finish --mounts`, or it stops. Its next transfer examines every name. Snapshots are told apart by 47 bits, where they had 63. One old copy in 65,536 has the tag by chance, and is not mended. Copies that were already taken stay as they are: refused, and never too safe.
 
-**Test** `TestAProgramBelowTheMountFloorCopiesNoSnapshot`, and `TestACopyGetsItsOriginalsVerdict`, "if an earlier release made the last copy".
+**Test** `TestAProgramBelowTheMountFloorCopiesNoSnapshot`, and `TestACopyGetsItsOriginalsVerdict`, "if an earlier release made the last copy". The tester's reproducer starts at level 3, so it can no longer set up its case, and has not been adapted.
