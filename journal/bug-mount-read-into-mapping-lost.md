@@ -2,7 +2,7 @@
 
 **State** Partly fixed.
 
-**Known issue** Lost data, by an unusual program: Bytes that are read straight into a shared mapping can be lost, though `msync` succeeds, if the file is mapped again, resized or used by another mount during the read. That takes a read that the mount cannot see: an asynchronous one, one from another mount or with `O_DIRECT` from another file system, or one by a caller that it may not trace. Read into a buffer, and copy that.
+**Known issue** Lost data, by an unusual program: Bytes that an asynchronous or direct read puts into a shared mapping can be lost, though `msync` succeeds.
 
 **Seen** 30,000 to 190,000 bytes of a 64 MiB copy were zeros, after `msync` had succeeded.
 

@@ -2,7 +2,7 @@
 
 **State** Partly fixed.
 
-**Known issue** Lost data, by several faults: A write into data that has lost all its copies is accepted if it is mapped, or begins within 30 s of the loss. That mount's later changes then wait. Once the data is given up they fail with EIO, and its other files lose their unconfirmed writes. Truncate the files that `fsck` names before you write them again.
+**Known issue** Lost data, by several faults: A write into data that has lost all copies can be accepted, and then costs its mount all unconfirmed writes, with EIO.
 
 **Kind** Lost data, which was not yet confirmed, and whose loss is reported.
 

@@ -11,11 +11,13 @@ A few of these turned out to be no bugs.
 - [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md)
 - [With `realmfs pin --live`, a user changes and deletes files of a read-only volume](bug-access-pin-writes-to-a-read-only-volume.md)
 - [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md)
+- [A reader's `take wait` fails just as the take becomes safe](bug-access-readers-take-wait-fails-as-the-take-ends.md)
 - [A refused `take cancel` ends the take for good, and the audit has no line of it](bug-access-refused-cancel-ends-a-take-unrecorded.md)
 - [Root's task of a take gives mode 777 to any file that a user's link names](bug-access-roots-take-task-follows-a-link-to-chmod.md)
 - [`take begin` opens its directories to people who may not write in the shot](bug-access-take-opens-its-directories-to-the-wrong-group.md)
 - [A take shows a limited credential what was deleted from a shot before it was handed over](bug-access-take-shows-a-vendor-the-past-of-a-moved-shot.md)
 - [Any user reads a take's input that lies behind a directory closed to her](bug-access-take-shows-an-input-behind-a-closed-directory.md)
+- [For a user who may not list the shot, the frames of an unsafe take are complete](bug-access-unlistable-shot-hides-an-unsafe-take.md)
 - [A remount let go of the lease over dirty mapped pages](bug-admin-remount-lets-go-of-dirty-mapped-pages.md)
 - [The upgrade's `remount` failed a mapping whose page another mount had written](bug-admin-upgrading-remount-fails-mapped-writes.md)
 - [Announcements kept a write lease that had been recalled or voided](bug-announcements-keep-a-lease.md)
@@ -26,6 +28,7 @@ A few of these turned out to be no bugs.
 - [On a full cluster, the rest of a write through a mount waited behind new writes](bug-begun-write-loses-its-turn-for-room.md)
 - [The benchmark counted an unmounted directory's answers as wrong](bug-bench-blames-an-unmounted-directory.md)
 - [A truncated file's count of blocks stayed too high on another mount](bug-blocks-stay-high-under-a-lease.md)
+- [A cancelled take that has removed an undeclared pass leaves the shot safe, and a repeated job may differ](bug-cancelled-take-hides-a-removed-pass.md)
 - [A cancelled take hides half a pass](bug-cancelled-take-hides-other-frames.md)
 - [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md)
 - [Another mount's append landed in the middle of one `O_APPEND` write](bug-check-append-is-split-by-another.md)
@@ -75,6 +78,7 @@ A few of these turned out to be no bugs.
 - [After a reset, a program whose mapping had kept its lock went on without it](bug-connector-mapped-lock-holder-passes-a-reset.md)
 - [`getxattr` gives the former ACL of a mount's top or a `--live` directory](bug-connector-mount-point-keeps-an-old-acl.md)
 - [Inside another task, a strict task is refused a texture and succeeds](bug-connector-nested-strict-task-passes-over-a-refusal.md)
+- [`realmfs pin ... > >(tee log)` never ends](bug-connector-pin-waits-for-its-own-log-pipe.md)
 - [A rollback does not fail a task that has made its inner live directory anew](bug-connector-rollback-misses-a-task-that-remade-its-directory.md)
 - [`chmod -R g+s` made a mirror send every file again](bug-connector-setgid-resends-every-file.md)
 - [A strict task finds no `.snap` in its input, and succeeds without its texture](bug-connector-strict-task-finds-no-snap-and-succeeds.md)
@@ -85,7 +89,9 @@ A few of these turned out to be no bugs.
 - [A task whose frame is redirected loses it to a rollback, and exits with 0](bug-connector-task-loses-its-redirected-frame-and-exits-0.md)
 - [A task pins what is left of a version that a publish has just replaced](bug-connector-task-pins-a-version-that-is-being-removed.md)
 - [A task with two volumes of one mount outlives a rollback, and exits with 0](bug-connector-task-with-two-volumes-outlives-a-rollback.md)
+- [On a limited mount, `warm` counted truncated files that no cache had](bug-connector-warm-passes-over-truncated-files.md)
 - [The console followed a swapped directory, under another's path](bug-console-follows-a-swapped-directory.md)
+- [The console shows green where the commands say "not safe"](bug-console-has-a-verdict-of-its-own.md)
 - [The console's list gave a false all-clear](bug-console-list-gives-a-false-all-clear.md)
 - [The console carried a snapshot over from one view into another](bug-console-mixes-two-views.md)
 - [The console went on saying what was no longer true](bug-console-says-stale-things.md)
@@ -94,6 +100,15 @@ A few of these turned out to be no bugs.
 - [A container's own mount refuses an asynchronous fsync](bug-container-mount-refuses-an-asynchronous-fsync.md)
 - [A context can have more than seven bytes](bug-context-has-over-seven-bytes.md)
 - [Control commands tell a user what modes hide](bug-control-commands-tell-too-much.md)
+- [A sync of another source removed an interrupted copy's marker](bug-copies3-another-sync-approves-an-interrupted-copy.md)
+- [A pass that sync had finished was judged by the destination's old range](bug-copies3-finished-pass-is-judged-by-the-old-range.md)
+- [A send that the last release had left interrupted could not be resumed](bug-copies3-last-releases-interrupted-send-cannot-be-resumed.md)
+- [A frame that had got a new hard link was "written again" in the copy](bug-copies3-new-hard-link-makes-a-copy-written-again.md)
+- [restic-snapshot made no backup beside some thousands of unfinished frames](bug-copies3-restic-makes-no-backup-beside-many-unfinished-frames.md)
+- [restic-snapshot restored half a frame of an unknown kind as finished](bug-copies3-restic-restores-half-a-frame-of-another-kind.md)
+- [At level 4, sync and purge refused closed files that their own mount had written](bug-copies3-sync-and-purge-refuse-closed-files-at-level-4.md)
+- [A take's task got ENOENT for the frame that it was writing](bug-copies3-task-cannot-read-its-own-open-frame.md)
+- [A user could not sync into her own copy if its top was read-only](bug-copies3-user-cannot-sync-into-her-read-only-copy.md)
 - [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md)
 - [A second sync gives a copy another verdict than its original](bug-copy-loses-the-order-of-its-frames.md)
 - [A mirror's copy lacked an empty directory called `.realmfs-sync-renames`](bug-copy-mirror-drops-directory-named-like-its-own.md)
@@ -113,6 +128,11 @@ A few of these turned out to be no bugs.
 - [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md)
 - [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md)
 - [A used `--id` reports a rollback to another snapshot as done, if the two snapshots have one name](bug-core-used-id-reports-a-rollback-never-made.md)
+- [A supervisor cannot release her holds after a second renewal that finds her mount without a session](bug-core2-holds-are-lost-to-a-second-renewal.md)
+- [Revoking a renewed credential does not fence its sessions](bug-core2-revoked-renewal-keeps-its-session.md)
+- [A rollback did not bring back whether a frame is unfinished](bug-core2-rollback-leaves-a-whole-frame-unfinished.md)
+- [After a renumbering was rolled back, the shot was refused as "written again"](bug-core2-rollback-of-renumbered-frames-leaves-them-written-again.md)
+- [A take is safe with a file that two runs wrote in turns, each part by an open of its own](bug-core2-take-accepts-a-file-that-two-runs-wrote-in-turns.md)
 - [A take accepts a file that another run has emptied under its writer](bug-core2-take-accepts-a-frame-emptied-under-its-writer.md)
 - [A take is safe with a PNG that is the head of a killed run on the tail of another](bug-core2-take-accepts-a-png-spliced-from-two-runs.md)
 - [A writer that dies just after its `munmap` leaves its finished frame unfinished](bug-crash-after-munmap-spoils-a-finished-frame.md)
@@ -137,14 +157,19 @@ A few of these turned out to be no bugs.
 - [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md)
 - [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md)
 - [Through a bind mount, a take's task reads its input live](bug-field-bind-mount-shows-a-task-live-inputs.md)
+- [A take never accepts Blender's negative frames](bug-field-blender-negative-frames-are-never-accepted.md)
+- [A comp of a cancelled take stays safe after the next take](bug-field-comp-of-a-cancelled-take-is-safe.md)
+- [A comp of two layers stays safe after one is rendered again](bug-field-comp-of-two-layers-hides-an-outdated-one.md)
 - [`snapshot delete --match '[!a]*'` deleted exactly the snapshots that the pattern excludes](bug-field-delete-match-deletes-the-opposite.md)
 - [With a directory for each frame, a pass that has lost every frame is not missed](bug-field-frame-directories-hide-a-lost-pass.md)
+- [Cut frames that no take declares pass, if they are named like a take's](bug-field-frames-beyond-a-take-are-unchecked.md)
 - [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md)
 - [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md)
 - [A fix of over 500 files finds the frames that it keeps absent, and is safe](bug-field-long-fix-finds-the-kept-frames-absent.md)
 - [Two mixed takes are safe if the range has grown between them](bug-field-longer-range-hides-a-mixed-take.md)
 - [A shot that has lost a pass is safe if its first frame has another name](bug-field-one-kept-frame-hides-an-emptied-pass.md)
 - [The wrapper for OpenCue failed every frame of a backward range](bug-field-opencue-backward-range-is-refused.md)
+- [A take that spells its padding otherwise does not replace the earlier one](bug-field-other-padding-does-not-replace-a-take.md)
 - [An output with `$HIP` or backslashes was declared as it stood](bug-field-output-with-a-variable-is-taken-literally.md)
 - [An unfinished pass is safe if a word such as `slate` is in its name](bug-field-pass-named-slate-is-not-checked.md)
 - [`realmfs pin` refused a script that does not begin with `#!`](bug-field-pin-refuses-a-script-without-interpreter-line.md)
@@ -153,6 +178,7 @@ A few of these turned out to be no bugs.
 - [Two mixed takes are safe if the pass was renamed in between](bug-field-renamed-pass-hides-a-mixed-take.md)
 - [A second `--range` replaced the first in silence](bug-field-repeated-range-drops-the-first.md)
 - [A rollback to a mixed snapshot makes its frames safe](bug-field-rollback-makes-a-mixed-snapshot-safe.md)
+- [A shot that is split into two jobs is safe while the first has failed](bug-field-split-job-is-safe-with-half-its-frames.md)
 - [An unfinished pass called `texture` is safe if the check starts at `render`](bug-field-texture-pass-unchecked-from-render.md)
 - [After the rollback of any file, a pass that is then removed is not missed](bug-field-unrelated-rollback-hides-an-emptied-pass.md)
 - [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md)
@@ -338,6 +364,7 @@ A few of these turned out to be no bugs.
 - [A mount's lookups waited for seconds while tasks started on its machine](bug-lookups-wait-for-the-table-of-mounts.md)
 - [A shard that was put back to the middle of a recovery could get a loop in its tree, and hang](bug-lost-shard-makes-a-loop.md)
 - [An `O_TMPFILE` file that had lost its writes in a fence could still be linked](bug-lost-unnamed-file-can-be-linked.md)
+- [If most frames have the wrong size, `take status` names the right ones](bug-majority-of-wrong-size-hides-the-frames-to-requeue.md)
 - [One credential's sessions stop `realmfs clients`, so nobody can be fenced](bug-many-sessions-cannot-be-listed.md)
 - [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md)
 - [A store to a mapping was lost when other machines had taken the credential's write leases](bug-mapped-store-lost-when-leases-run-out.md)
@@ -345,6 +372,12 @@ A few of these turned out to be no bugs.
 - [A mapping gets SIGBUS beside its mount's cached appends, when another mount lengthens the file](bug-mapper-gets-sigbus-beside-cached-appends.md)
 - [A mapping that began just after a fence got EBUSY from its close](bug-mapping-after-a-fence-gets-ebusy.md)
 - [A mended frame hides half a take](bug-mended-frame-hides-half-a-take.md)
+- [A fix stays outdated if its tasks update a progress file that the outdated take has written](bug-mends4-fix-is-outdated-by-a-progress-file.md)
+- [A comp fails once a later take has declared a frame that it looks for](bug-mends4-later-take-fails-a-comp-that-probes-past-its-range.md)
+- [A render that misses `smoke0003` of a running take below its input is safe](bug-mends4-missed-frame-without-a-separator-is-unseen.md)
+- [A comp without a record stays safe if it writes below its source's input](bug-mends4-unrecorded-comp-below-a-scene-directory-stays-safe.md)
+- [A comp without a record stays safe when a take that was begun beside it replaces its source](bug-mends4-unrecorded-comp-outlives-its-replaced-source.md)
+- [A take without a record is not outdated with the frames that it was made from](bug-mends4-unrecorded-take-is-not-outdated-with-its-source.md)
 - [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md)
 - [`du --snapshots` missed a shot that was moved in](bug-meta-du-snapshots-misses-a-moved-shot.md)
 - [One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open](bug-meta-open-file-passes-its-new-quota.md)
@@ -420,6 +453,12 @@ A few of these turned out to be no bugs.
 - [A snapshot had half of a write that had waited for the top](bug-mount-wait-for-the-top-cuts-a-write.md)
 - [A write that lengthened a file showed zeros in place of another mount's bytes](bug-mount-write-uncovers-false-zeros.md)
 - [A change left stores out if their file was also mapped as another node](bug-mount-writes-back-another-node.md)
+- [After another mount's `chown`, the former owner can still touch the file by a descriptor](bug-mount3-former-owner-touches-by-descriptor.md)
+- [A mount's own rename of a file that another mount writes gives no inotify event](bug-mount3-own-rename-of-a-shared-log-is-unseen.md)
+- [Publishing a directory by rename gives ESTALE in one round of ten](bug-mount3-publishing-a-directory-gives-estale.md)
+- [A remount makes a rename of one file over another fail with ESTALE](bug-mount3-remount-fails-a-raced-rename.md)
+- [A truncation by path makes a file that was never closed count as "written again"](bug-mount3-truncate-by-path-makes-an-open-frame-written-again.md)
+- [A writer that has emptied its file by path, and is then killed, leaves half a frame that is called complete](bug-mount3-truncate-by-path-spares-a-killed-writers-frame.md)
 - [Mounts that moved large files in at once passed a quota](bug-mounts-move-large-files-past-a-quota.md)
 - [A safe snapshot is refused once its directory has taken the name of a removed one](bug-move-changes-an-old-snapshots-verdict.md)
 - [With `--kernel-cache`, a moved directory's name was sometimes never kept again](bug-moved-directorys-name-is-never-kept.md)
@@ -460,6 +499,7 @@ A few of these turned out to be no bugs.
 - [A crew that was restored alone served, but ignored every later roster](bug-ops-crew-restored-alone-ignores-the-roster.md)
 - [Crews that were restored from different backups served a mixed tree, and called it healthy](bug-ops-crews-restored-from-different-backups.md)
 - [A dry run listed nothing, and the run then changed a range or replaced a file](bug-ops-dry-run-misses-the-range-and-links.md)
+- [`du --snapshots` of the root missed the data that a purged shot's take still kept](bug-ops-du-misses-what-a-purged-shots-take-keeps.md)
 - [After a restart of the mirror, the copy of a complete shot was "written again"](bug-ops-interrupted-copy-is-written-again.md)
 - [After a second restore, stores with live data were refused, and told to empty themselves](bug-ops-live-store-is-told-to-empty-itself.md)
 - [`backup create --keep 1` did not free what was removed just before it](bug-ops-new-backup-keeps-deleted-data.md)
@@ -475,6 +515,9 @@ A few of these turned out to be no bugs.
 - [A sync copied half a frame as finished, if its writer began after the directory was listed](bug-ops-sync-misses-a-frame-that-is-begun-meanwhile.md)
 - [The snapshot of a user's sync had directories that the sync had already made writable](bug-ops-sync-snapshot-has-unlocked-directories.md)
 - [After an upgrade, a mirror that still ran dropped every take's acceptances](bug-ops-upgraded-site-mirrors-without-acceptances.md)
+- [`fsck --give-up` condemned files whose stores came back while it asked](bug-ops2-give-up-condemns-files-that-have-come-back.md)
+- [After a restore, the draft of a check that had ended stalled a mirror](bug-ops2-restored-draft-stalls-a-mirror.md)
+- [Coded pieces in the trash kept a restored cluster unhealthy](bug-ops2-trashed-pieces-keep-a-restore-unhealthy.md)
 - [An expired backup was restored without a word](bug-ops5-expired-backup-is-restored-without-a-word.md)
 - [A finished upgrade was undone by a restore](bug-ops5-finished-upgrade-is-undone-by-a-restore.md)
 - [Metas of the old release stopped every upgraded store](bug-ops5-old-metas-stop-every-upgraded-store.md)
@@ -556,6 +599,7 @@ A few of these turned out to be no bugs.
 - [Half a second take is safe if the old frames were renamed](bug-renamed-frames-hide-half-a-take.md)
 - [A cluster stopped when its credentials expired, though their files had been renewed](bug-renewed-credential-is-not-read.md)
 - [A repeated rollback named an undo that undid nothing](bug-repeated-rollback-loses-its-undo.md)
+- [`realmfs who` and a take can call a file missing while a rename replaces it](bug-replaced-frame-is-listed-as-missing.md)
 - [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md)
 - [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md)
 - [A patch could go back and forth between its base and the stores for ever](bug-reservation-ends-during-a-question-about-a-base.md)
@@ -685,12 +729,21 @@ A few of these turned out to be no bugs.
 - [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md)
 - [A stripe was lost if more pieces than it has parity had one bad block each](bug-stripe-lost-to-scattered-bad-blocks.md)
 - [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md)
+- [A comp of half a take is safe if it reads a snapshot of `render` itself](bug-studio-comp-from-a-snapshot-of-render-is-unchecked.md)
+- [A comp that has read a half-rendered layer from another take's snapshot is safe](bug-studio-comp-of-a-mixed-layer-is-safe.md)
+- [A comp of a take that was rolled back or cancelled is safe beside another render](bug-studio-comp-of-a-withdrawn-take-is-safe.md)
+- [A comp pins an empty frame if a duplicate task starts it while the comp begins](bug-studio-comp-pins-a-frame-that-is-being-rewritten.md)
+- [A comp stays safe after a frame that it has read is replaced within its take](bug-studio-comp-stays-safe-after-its-source-is-mended.md)
+- [`take wait` sends dailies to a frame that has since been requeued or copied in](bug-studio-dailies-get-the-frame-that-was-replaced.md)
 - [A task of a fix reads an old frame that the same fix is to replace](bug-studio-fix-builds-on-frames-that-it-replaces.md)
 - [A fix is told that the frames which it keeps do not exist, and is safe without them](bug-studio-fix-cannot-read-the-frames-that-it-keeps.md)
+- [A comp that is fixed after a fix of its render stays outdated](bug-studio-fixed-comp-stays-outdated.md)
 - [A snapshot of the sequence stops a running take whose input has a snapshot of that name](bug-studio-parents-snapshot-stops-a-running-take.md)
+- [A render of half a simulation is safe if that is a take of a directory in the shot](bug-studio-render-of-half-a-nested-simulation-is-safe.md)
 - [The retry of a killed step works on its frames a second time, and the take is safe](bug-studio-retried-step-grades-frames-twice.md)
 - [The tour in docs/supervisors.md failed at 23:00](bug-studio-supervisors-tour-fails-at-2300.md)
 - [A take pins an asset that is still being copied, and is safe](bug-studio-take-pins-half-a-published-asset.md)
+- [Two layers beside their scene outdate each other, so the shot is never safe again](bug-studio-two-layers-outdate-each-other-for-ever.md)
 - [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md)
 - [Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes](bug-suites-garbage-blocks-accepted-writes.md)
 - [Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for](bug-suites-garbage-gives-enospc.md)
@@ -705,6 +758,22 @@ A few of these turned out to be no bugs.
 - [The manual's line of fstab let workers start first, and two spellings were refused](bug-systemd-files-are-misread.md)
 - [A take is safe though its tasks could not run a program](bug-take-is-safe-without-a-refused-program.md)
 - [A take is safe though its tasks could not read a texture](bug-take-is-safe-without-an-unreadable-texture.md)
+- [Random histories of takes are judged wrongly, both ways](bug-takes-random-histories.md)
+- [A comp that misses a layer is safe if the kernel already knows those names to be absent](bug-takes3-cached-absence-hides-a-missed-layer.md)
+- [A comp of a take that is not safe begins, and is called safe](bug-takes3-comp-of-an-unsafe-take-begins.md)
+- [A comp that finds its layers by listing the directory is safe without an undelivered one](bug-takes3-comp-that-lists-its-layers-misses-one.md)
+- [A frame that a fix has built on a kept frame is not outdated with it](bug-takes3-fixed-frame-is-not-outdated-with-its-source.md)
+- [A finished shot is outdated once it is moved to another sequence](bug-takes3-moved-shot-is-outdated.md)
+- [What a task reads under a nested pin is not recorded](bug-takes3-nested-pin-hides-what-a-task-reads.md)
+- [Good shots of the last release turn unsafe in the upgrade](bug-takes3-old-good-takes-turn-unsafe-in-the-upgrade.md)
+- [A later step that patches a frame makes it forget what it was made from](bug-takes3-patching-step-forgets-what-a-frame-read.md)
+- [After a remount, a comp that has missed an undelivered layer is safe](bug-takes3-remount-lets-a-comp-miss-a-layer.md)
+- [A render that misses frames of a running take below its input is safe](bug-takes3-render-misses-a-running-take-below-its-input.md)
+- [A retried step worked twice if it opened its output before it read](bug-takes3-retried-step-that-moves-its-frame-aside-works-twice.md)
+- [A user who may write only above a shot takes its files over, or stops its verdicts](bug-takes3-stranger-above-a-shot-takes-its-files-over.md)
+- [A good layer is given up as outdated if its task has no record](bug-takes3-unrecorded-task-outdates-a-good-layer.md)
+- [A good take has no verdict for a user who may not list a directory that its tasks read from](bug-takes3-verdict-fails-for-who-cannot-list-an-input.md)
+- [A finished take cannot be judged once a directory that it read from is a symbolic link](bug-takes3-verdict-fails-once-an-input-is-a-link.md)
 - [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md)
 - [`realmfs pin` exits with 0 though a rollback has discarded its redirected output](bug-task-exits-0-after-rollback-drops-its-output.md)
 - [A pinned task that is ended during an outage leaves the whole node stuck](bug-task-killed-in-an-outage-leaves-mount-stuck.md)
