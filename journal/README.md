@@ -250,6 +250,7 @@ Code that such a build had and the tree lacks, such as a trial, a probe or its s
 - [A fifth check of level 3](fifth-check-of-level-3.md)
 - [What the fixes of level 3 cost](cost-of-level-3.md)
 - [What the fixes of level 4 cost](cost-of-level-4.md)
+- [What the fixes of level 5 cost](cost-of-level-5.md)
 - [A check of takes, verdicts and sync](check-of-takes-and-verdicts.md)
 - [A check of the last fixes](check-of-the-last-fixes.md)
 - [Reading the changes for speed](reading-the-changes-for-speed.md)
